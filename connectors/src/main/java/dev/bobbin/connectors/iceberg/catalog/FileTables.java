@@ -172,7 +172,10 @@ final class FileTables {
                 .filter(file -> file.nullValueCounts() == null
                         || !Objects.equals(file.nullValueCounts().get(field.fieldId()), file.recordCount()))
                 .toList();
-        Comparator<Object> order = Comparators.forType(field.type().asPrimitiveType());
+        // The library compares UUIDs as signed numbers.
+        Comparator<Object> order = field.type() instanceof Types.UUIDType
+                ? Comparator.comparing(Object::toString)
+                : Comparators.forType(field.type().asPrimitiveType());
         return new Value.RowValue(List.of(
                 getMinimum(field, collectMetric(field, withValues, ContentFile::lowerBounds), order),
                         getMinimum(field, collectMetric(field, withValues, ContentFile::upperBounds), order.reversed()),

@@ -48,7 +48,7 @@ public record ChangeRows(
             }
         }
         PositionDeletes deletes = new PositionDeletes(
-                attempt, base, readFiles(attempt.reader(), base, base.currentSnapshot()), deleteFiles);
+                attempt, staged.current(), readFiles(attempt.reader(), base, base.currentSnapshot()), deleteFiles);
         checkConflicts(attempt.reader(), base, deletes);
         deletes.addTo(delta, directory);
         return staged.addSnapshot(delta, base, attempt.key(), attempt.getOutcome());

@@ -101,13 +101,13 @@ public record RewriteFiles(
             return CommitDecision.NO_EFFECT;
         }
 
+        StagedTable staged = new StagedTable(table.name(), base, attempt.newFiles());
         DeleteFileSet unusedDeletes = DeleteFileSet.create();
         attempt.reader()
                 .createScanner(SnapshotDescriptor.ofCurrent(base))
-                .forEachDeleteFile(base.specsById(), unusedDeletes::add);
+                .forEachDeleteFile(staged.current().specsById(), unusedDeletes::add);
         Sets.difference(current.tasks().keySet(), replaced)
                 .forEach(location -> current.getTask(location).deletes().forEach(unusedDeletes::remove));
-        StagedTable staged = new StagedTable(table.name(), base, attempt.newFiles());
         CommitDecision decision = CommitDecision.NO_EFFECT;
         if (!replaced.isEmpty() || !unusedDeletes.isEmpty()) {
             var rewrite = staged.getTable()

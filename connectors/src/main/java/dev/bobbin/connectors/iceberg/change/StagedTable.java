@@ -9,6 +9,7 @@ import dev.bobbin.connectors.iceberg.metastore.Update;
 import java.util.Map;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
@@ -24,12 +25,17 @@ import org.jspecify.annotations.Nullable;
 final class StagedTable extends StaticTableOperations {
     private final QualifiedName name;
     private final Table table;
+
+    /** What the library sees; see {@link DroppedPartitionSources}. */
     private TableMetadata metadata;
+
+    private TableMetadata result;
 
     StagedTable(QualifiedName name, TableMetadata metadata, FileIO files) {
         super(metadata, files);
         this.name = name;
-        this.metadata = metadata;
+        this.metadata = DroppedPartitionSources.restoreColumns(metadata, files);
+        result = metadata;
         table = new BaseTable(this, name.toString(), _ -> {});
     }
 
@@ -48,7 +54,10 @@ final class StagedTable extends StaticTableOperations {
         update.scanManifestsWith(LibraryThreads.POOL);
         update.writeManifestsWith(LibraryThreads.POOL, LibraryThreads.COUNT);
         update.commit();
-        return new CommitDecision(new Update.PutTable(name, base, metadata), outcome);
+        result = TableMetadata.buildFrom(result)
+                .setBranchSnapshot(metadata.currentSnapshot(), SnapshotRef.MAIN_BRANCH)
+                .build();
+        return new CommitDecision(new Update.PutTable(name, base, result), outcome);
     }
 
     @Override

@@ -8,10 +8,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
@@ -27,6 +29,8 @@ import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableScan;
+import org.apache.iceberg.avro.Avro;
+import org.apache.iceberg.avro.AvroIterable;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
@@ -101,11 +105,53 @@ public final class ManifestScanner {
         }
     }
 
+    /**
+     * Returns the fields that partitions and equality deletes may use, but that the snapshot's schema lacks. Once the schemas
+     * with a partition's source have expired, only the headers of its manifests give the type.
+     */
+    public List<Types.NestedField> findOtherFields() {
+        Map<Integer, Types.NestedField> fields = new TreeMap<>();
+        SchemaParser.fromJson(descriptor.otherFieldsJson())
+                .columns()
+                .forEach(field -> fields.put(field.fieldId(), field));
+        for (String specJson : descriptor.specJsons()) {
+            JsonNode spec = MAPPER.readTree(specJson);
+            for (JsonNode partitionField : spec.get("fields")) {
+                int sourceId = partitionField.get("source-id").intValue();
+                if (partitionField.get("transform").asString().matches("identity|truncate.*")
+                        && descriptor.getSchema().findField(sourceId) == null) {
+                    fields.computeIfAbsent(
+                            sourceId,
+                            _ -> readSourceField(spec.get("spec-id").intValue(), sourceId)
+                                    .orElse(null));
+                }
+            }
+        }
+        return List.copyOf(fields.values());
+    }
+
+    private Optional<Types.NestedField> readSourceField(int specId, int sourceId) {
+        return (snapshot == null ? List.<ManifestFile>of() : snapshot.allManifests(files))
+                .stream()
+                        .filter(manifest -> manifest.partitionSpecId() == specId)
+                        .flatMap(manifest ->
+                                Stream.ofNullable(readHeaderSchema(manifest).findType(sourceId)))
+                        .findFirst()
+                        .map(type -> createField(sourceId, type));
+    }
+
+    private Schema readHeaderSchema(ManifestFile manifest) {
+        try (AvroIterable<?> reader =
+                Avro.read(files.newInputFile(manifest)).project(new Schema()).build()) {
+            return SchemaParser.fromJson(reader.getMetadata().get("schema"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private BaseTable createTable(Snapshot scanned) {
         Map<Integer, Types.NestedField> fields = new TreeMap<>();
-        Iterables.concat(
-                        descriptor.getSchema().columns(),
-                        SchemaParser.fromJson(descriptor.otherFieldsJson()).columns())
+        Iterables.concat(descriptor.getSchema().columns(), findOtherFields())
                 .forEach(field -> fields.put(field.fieldId(), createField(field.fieldId(), field.type())));
         Set<Integer> specIds = scanned.allManifests(files).stream()
                 .map(ManifestFile::partitionSpecId)
@@ -137,7 +183,7 @@ public final class ManifestScanner {
 
             @Override
             public Map<Integer, Schema> schemas() {
-                return Map.of(schema.schemaId(), schema);
+                return Map.of(schema.schemaId(), hideUnorderedTypes(schema));
             }
 
             @Override
@@ -152,11 +198,24 @@ public final class ManifestScanner {
         };
     }
 
+    /**
+     * The library skips an equality delete file whose bounds do not overlap those of the data file, except for nested fields. It
+     * compares UUIDs as signed numbers, unlike their bounds, and bounds omit NaN, so such fields are shown to it as nested.
+     */
+    private static Schema hideUnorderedTypes(Schema schema) {
+        return new Schema(schema.columns().stream()
+                .map(field -> switch (field.type().typeId()) {
+                    case UUID, FLOAT, DOUBLE -> createField(field.fieldId(), Types.StructType.of());
+                    default -> field;
+                })
+                .toList());
+    }
+
     private static void bindSource(ObjectNode partitionField, Map<Integer, Types.NestedField> fields) {
         int sourceId = partitionField.get("source-id").intValue();
         if (!TypeUtil.indexById(Types.StructType.of(List.copyOf(fields.values())))
                 .containsKey(sourceId)) {
-            // No schema has the source any more. Every transform whose result has a fixed type accepts a timestamp.
+            // The values are all NULL, or the transform has a fixed result type, and then it accepts a timestamp.
             fields.put(sourceId, createField(sourceId, Types.TimestampType.withoutZone()));
         }
         detachIntegerTruncation(partitionField, fields);

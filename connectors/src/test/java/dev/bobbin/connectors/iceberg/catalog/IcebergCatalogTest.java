@@ -4,21 +4,13 @@ import static dev.bobbin.connectors.TestPredicates.compare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.bobbin.connectors.Catalog;
 import dev.bobbin.connectors.Scans;
 import dev.bobbin.connectors.Table;
 import dev.bobbin.connectors.TableVersion;
 import dev.bobbin.connectors.iceberg.Lakehouse;
-import dev.bobbin.connectors.iceberg.StorageFileIo;
-import dev.bobbin.connectors.parquet.DuckDb;
-import dev.bobbin.connectors.parquet.FooterCache;
-import dev.bobbin.connectors.parquet.ParquetFooter;
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.Compaction;
 import dev.bobbin.connectors.write.WritableCatalog;
-import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
@@ -39,7 +31,6 @@ import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
@@ -53,50 +44,15 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.io.OutputFileFactory;
-import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The Iceberg library writes the metadata, and DuckDB the data and delete files. */
-class IcebergCatalogTest {
-    private static final Schema SCHEMA = new Schema(
-            Types.NestedField.optional(1, "id", Types.IntegerType.get()),
-            Types.NestedField.optional(2, "Name", Types.StringType.get()));
-    private static final String FIELD_IDS = "{id: 1, name: 2}";
-    private static final String ROWS = "SELECT i::INTEGER AS id, 'n' || i %% 10 AS name FROM range(%d, %d) r(i)";
-
-    @TempDir
-    Path root;
-
-    private JdbcCatalog writer;
-    private org.apache.iceberg.Table table;
-    private Catalog catalog;
-    private int fileCount;
-
-    @BeforeEach
-    void createTable() {
-        String uri = "jdbc:sqlite:" + root.resolve("catalog.db");
-        writer = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, true);
-        writer.initialize("lake", Map.of("uri", uri, "warehouse", root.toString()));
-        table = writer.createTable(TableIdentifier.of("s", "t"), SCHEMA);
-        catalog = CatalogLoader.load(
-                        Configuration.of(Map.of("catalog.lake.type", "iceberg-jdbc", "catalog.lake.uri", uri)))
-                .getCatalog("lake");
-    }
-
-    @AfterEach
-    void closeWriter() {
-        writer.close();
-    }
-
+class IcebergCatalogTest extends SharedTableFixture {
     @Test
     void pinsASnapshotAndTravelsInTime() throws IOException {
         assertThat(readIds(getTable())).isEmpty();
@@ -441,57 +397,5 @@ class IcebergCatalogTest {
     private void assertSmallSplits() {
         assertThat(getTable().listSplits(List.of(), Expression.TRUE))
                 .allSatisfy(split -> assertThat(split.payload().length).isLessThan(2000));
-    }
-
-    private static int countSplits(Table loaded, Expression filter) {
-        return loaded.listSplits(loaded.getColumns(), filter).size();
-    }
-
-    private Table getVersion(String reference) {
-        return catalog.findTable(Scans.SESSION, "s", "t", new TableVersion.Reference(reference))
-                .orElseThrow();
-    }
-
-    private Table getTable() {
-        return Scans.getTable(catalog, "s", "t");
-    }
-
-    private List<Long> readIds(Table loaded) {
-        return Scans.readRows(catalog, loaded, "id").stream()
-                .map(row -> ((Value.LongValue) row.getFirst()).value())
-                .toList();
-    }
-
-    private Path writeFile(String query, String fieldIds) throws IOException {
-        Path file = root.resolve("file-" + fileCount++ + ".parquet");
-        DuckDb.writeParquet(
-                file, query, "ROW_GROUP_SIZE 4096" + (fieldIds.equals("{}") ? "" : ", FIELD_IDS " + fieldIds));
-        return file;
-    }
-
-    private DataFile append(String query, String fieldIds, String partitionPath) throws IOException {
-        Path file = writeFile(query, fieldIds);
-        LocalStorage storage = new LocalStorage();
-        List<ParquetFooter.RowGroup> groups = new FooterCache()
-                .getFooter(storage, storage.describeFile(file.toString()))
-                .rowGroups();
-        DataFile data = DataFiles.builder(table.spec())
-                .withPath("file:" + file)
-                .withPartitionPath(partitionPath)
-                .withFileSizeInBytes(Files.size(file))
-                .withRecordCount(groups.stream()
-                        .mapToLong(ParquetFooter.RowGroup::rowCount)
-                        .sum())
-                .withSplitOffsets(
-                        groups.stream().map(ParquetFooter.RowGroup::getOffset).toList())
-                .build();
-        table.newAppend().appendFile(data).commit();
-        return data;
-    }
-
-    private static FileMetadata.Builder describeDeletes(Path file) throws IOException {
-        return FileMetadata.deleteFileBuilder(PartitionSpec.unpartitioned())
-                .withPath(file.toString())
-                .withFileSizeInBytes(Files.size(file));
     }
 }
