@@ -1,9 +1,10 @@
 package dev.bobbin.connectors.iceberg.change;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.bobbin.connectors.iceberg.schema.SnapshotSchemas;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import java.util.Optional;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
@@ -22,15 +23,17 @@ public record RollBackTable(TableIdentity table, long snapshotId) implements Tab
         }
         boolean isAncestor = base.currentSnapshot() != null
                 && SnapshotUtil.isAncestorOf(base.currentSnapshot().snapshotId(), snapshotId, base::snapshot);
-        if (!isAncestor
-                && snapshot.schemaId() != null
-                && !TypeUtil.getProjectedIds(base.schema())
-                        .containsAll(TypeUtil.getProjectedIds(
-                                requireNonNull(base.schemasById().get(snapshot.schemaId()))))) {
+        Schema written = SnapshotSchemas.getWriteSchema(base, snapshot);
+        Optional<String> difference =
+                !isAncestor && !TypeUtil.getProjectedIds(base.schema()).containsAll(TypeUtil.getProjectedIds(written))
+                        ? Optional.of("it was replaced with other columns")
+                        : SnapshotSchemas.findRetypedField(written, base.schema())
+                                .or(() -> SnapshotSchemas.findNullableField(written, base.schema()));
+        if (difference.isPresent()) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
-                    "Table %s was replaced with other columns after snapshot %d; restore it with CREATE OR REPLACE TABLE and FOR VERSION AS OF"
-                            .formatted(table.name(), snapshotId));
+                    "Snapshot %d does not fit table %s: %s. Restore it with CREATE OR REPLACE TABLE and FOR VERSION AS OF"
+                            .formatted(snapshotId, table.name(), difference.get()));
         }
         return CommitDecision.ofMetadata(
                 table.name(),

@@ -1,8 +1,10 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.parquet.ColumnBinding;
 import dev.bobbin.connectors.parquet.ParquetField;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
 import java.util.List;
@@ -32,17 +34,33 @@ record FieldBinder(
         if (field.fieldId() == MetadataColumns.ROW_POSITION.fieldId()) {
             return new ColumnBinding.RowPosition(column);
         }
-        for (ParquetField stored : fileSchema.fields()) {
-            if (getId(stored, nameMapping) == field.fieldId()) {
-                return new ColumnBinding.Stored(column, renameField(stored, field, nameMapping));
-            }
+        Optional<ParquetField> stored = findField(fileSchema, field, nameMapping);
+        if (stored.isPresent()) {
+            return new ColumnBinding.Stored(column, renameField(stored.get(), field, nameMapping));
         }
-
         return new ColumnBinding.Constant(
                 column,
                 partitionValues
                         .apply(field.fieldId())
                         .orElseGet(() -> IcebergTypes.toValue(column.type(), field.initialDefault())));
+    }
+
+    private static Optional<ParquetField> findField(
+            ParquetField.Struct struct, Types.NestedField field, @Nullable MappedFields mapping) {
+        List<ParquetField> matches = struct.fields().stream()
+                .filter(stored -> getId(stored, mapping) == field.fieldId())
+                .toList();
+        if (matches.size() > 1) {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                    "The columns %s of one data file all map to the field '%s'"
+                            .formatted(
+                                    matches.stream()
+                                            .map(match -> match.header().name())
+                                            .toList(),
+                                    field.name()));
+        }
+        return matches.stream().findFirst();
     }
 
     private static int getId(ParquetField field, @Nullable MappedFields mapping) {
@@ -52,9 +70,16 @@ record FieldBinder(
         if (mapping == null) {
             throw IcebergTypes.createUnsupportedError("data files that have neither field IDs nor a name mapping");
         }
+        Integer exactId = mapping.id(field.header().name());
+        if (exactId != null) {
+            return exactId;
+        }
+        String name = field.header().name().toLowerCase(Locale.ROOT);
         return mapping.fields().stream()
                 .filter(mapped -> mapped.id() != null
-                        && mapped.names().stream().anyMatch(field.header().name()::equalsIgnoreCase))
+                        && mapped.names().stream()
+                                .anyMatch(
+                                        alias -> alias.toLowerCase(Locale.ROOT).equals(name)))
                 .mapToInt(MappedField::id)
                 .findFirst()
                 .orElse(ParquetField.NO_ID);
@@ -95,10 +120,8 @@ record FieldBinder(
 
     private static List<ParquetField> renameFields(
             ParquetField.Struct struct, Types.StructType type, @Nullable MappedFields mapping) {
-        List<Integer> storedIds =
-                struct.fields().stream().map(field -> getId(field, mapping)).toList();
         if (type.fields().stream()
-                .anyMatch(field -> field.initialDefault() != null && !storedIds.contains(field.fieldId()))) {
+                .anyMatch(field -> findField(struct, field, mapping).isEmpty() && field.initialDefault() != null)) {
             throw IcebergTypes.createUnsupportedError("default values of nested fields");
         }
         return struct.fields().stream()

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import dev.bobbin.connectors.ColumnStatistics;
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.HiddenColumns;
 import dev.bobbin.connectors.StoredTable;
 import dev.bobbin.connectors.TableContents;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.schema.SnapshotSchemas;
 import dev.bobbin.connectors.parquet.ColumnBinding;
 import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.connectors.parquet.ParquetFooter;
@@ -20,6 +22,7 @@ import dev.bobbin.connectors.statistics.ColumnSample;
 import dev.bobbin.connectors.statistics.TableSampler;
 import dev.bobbin.connectors.storage.FileEntry;
 import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
@@ -48,6 +51,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
@@ -241,6 +245,7 @@ public final class IcebergSnapshot implements TableContents {
             org.apache.iceberg.expressions.Expression filter,
             boolean includesStatistics,
             Consumer<List<DataFile>> batchObserver) {
+        checkColumnTypes();
         return calls.callOnce("read the manifests of " + name, () -> {
             List<FileSplits> files = new ArrayList<>();
             List<DataFile> batch = new ArrayList<>();
@@ -262,6 +267,19 @@ public final class IcebergSnapshot implements TableContents {
             files.sort(Comparator.comparing(file -> file.getFile().location()));
             return files;
         });
+    }
+
+    /** A branch, or a snapshot that another engine made current, can be older than a replacement of the table. */
+    private void checkColumnTypes() {
+        Optional<String> difference = Optional.ofNullable(descriptor.snapshotJson())
+                .map(json -> SnapshotSchemas.getWriteSchema(metadata, SnapshotParser.fromJson(json)))
+                .flatMap(written -> SnapshotSchemas.findRetypedField(written, schema));
+        if (difference.isPresent()) {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                    "The snapshot does not fit table %s: %s. Read it with FOR VERSION AS OF and its ID"
+                            .formatted(name, difference.get()));
+        }
     }
 
     private Summary summarizeManifests() {

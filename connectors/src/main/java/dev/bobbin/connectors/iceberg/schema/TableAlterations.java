@@ -7,6 +7,7 @@ import dev.bobbin.connectors.write.TableAlteration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -37,7 +38,8 @@ public final class TableAlterations {
     /** Returns {@code table} itself if there is nothing to change. */
     public static TableMetadata apply(TableMetadata table, TableAlteration alteration) {
         try {
-            return TableDefinitions.checkReadable(new TableAlterations(table).createMetadata(alteration));
+            return TableDefinitions.checkReadable(SchemaProperties.updateProperties(
+                    table.schema(), new TableAlterations(table).createMetadata(alteration)));
         } catch (ValidationException | IllegalArgumentException e) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED, "Iceberg cannot make this change: " + e.getMessage(), e);
@@ -202,7 +204,7 @@ public final class TableAlterations {
     private static Optional<Types.NestedField> findChild(Type type, String name) {
         return type.isNestedType()
                 ? type.asNestedType().fields().stream()
-                        .filter(field -> field.name().equalsIgnoreCase(name))
+                        .filter(field -> field.name().toLowerCase(Locale.ROOT).equals(name.toLowerCase(Locale.ROOT)))
                         .findFirst()
                 : Optional.empty();
     }

@@ -88,10 +88,11 @@ public final class TableDefinitions {
                     .build();
         }
         try {
-            return checkReadable(TableMetadata.buildFrom(dropRetypedColumns(base, schema)
+            TableMetadata replacement = TableMetadata.buildFrom(dropRetypedColumns(base, schema)
                             .buildReplacement(schema, spec, order, location, properties))
                     .removeProperties(definition.comment() == null ? Set.of(COMMENT_PROPERTY) : Set.of())
-                    .build());
+                    .build();
+            return checkReadable(SchemaProperties.updateProperties(base.schema(), replacement));
         } catch (ValidationException | IllegalArgumentException e) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,

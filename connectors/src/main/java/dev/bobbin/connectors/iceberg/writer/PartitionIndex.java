@@ -1,11 +1,15 @@
 package dev.bobbin.connectors.iceberg.writer;
 
+import com.google.common.base.Utf8;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.schema.PartitionFields;
 import dev.bobbin.connectors.parquet.write.BytesDictionary;
 import dev.bobbin.connectors.parquet.write.LongDictionary;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BooleanVector;
 import dev.bobbin.core.vector.BytesVector;
@@ -32,11 +36,13 @@ final class PartitionIndex {
     /** @param prefixes numbers the pairs of the earlier fields' number and this field's value number */
     private record Field(Type type, LongDictionary numbers, BytesDictionary bytes, LongDictionary prefixes) {}
 
+    private final PartitionSpec spec;
     private final CompiledProjection transforms;
     private final List<Field> fields;
     private final List<List<Value>> partitions = new ArrayList<>();
 
     PartitionIndex(PartitionSpec spec) {
+        this.spec = spec;
         List<Expression> expressions = PartitionFields.toExpressions(spec);
         // No transform depends on the session.
         transforms =
@@ -71,9 +77,24 @@ final class PartitionIndex {
         }
         for (int row = 0; row < rowCount; row++) {
             if (rowPartitions[row] == partitions.size()) {
-                partitions.add(IcebergTypes.getRow(keys, row));
+                partitions.add(checkText(IcebergTypes.getRow(keys, row)));
             }
         }
+    }
+
+    /** Manifests store text as Unicode, so invalid bytes would give the partition a value that its rows do not have. */
+    private List<Value> checkText(List<Value> values) {
+        for (int i = 0; i < values.size(); i++) {
+            if (fields.get(i).type() instanceof VarcharType
+                    && values.get(i) instanceof Value.BytesValue text
+                    && !Utf8.isWellFormed(text.value())) {
+                throw new BobbinException(
+                        StandardErrorCode.CONSTRAINT_VIOLATION,
+                        "The value '%s' of partition field '%s' is not valid UTF-8; convert it with from_utf8(to_utf8(...))"
+                                .formatted(text, spec.fields().get(i).name()));
+            }
+        }
+        return values;
     }
 
     private static int addValue(Field field, FlatVector values, int row) {

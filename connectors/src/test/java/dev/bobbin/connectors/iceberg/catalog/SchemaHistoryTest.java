@@ -1,0 +1,151 @@
+package dev.bobbin.connectors.iceberg.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.bobbin.connectors.ColumnDefinition;
+import dev.bobbin.connectors.Scans;
+import dev.bobbin.connectors.TableVersion;
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.write.SaveMode;
+import dev.bobbin.connectors.write.TableAlteration;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change of the schema must not change the meaning of a table's files and properties. */
+class SchemaHistoryTest extends SharedTableFixture {
+    @Test
+    void mapsTheNamesOfAddedAndRenamedColumnsInImportedFiles() throws IOException {
+        importFirstFile();
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        addColumn("added");
+        append("SELECT 2 AS id, 'b' AS title, 'c' AS added", "{}", "");
+        assertThat(Scans.readRows(catalog, getTable(), "title", "added"))
+                .containsExactly(List.of(Value.of("a"), Value.NULL), List.of(Value.of("b"), Value.of("c")));
+    }
+
+    @Test
+    void keepsTheValuesOfImportedFilesWhenANameIsReused() throws IOException {
+        importFirstFile();
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        addColumn("name");
+        assertThat(Scans.readRows(catalog, getTable(), "title", "name"))
+                .containsExactly(List.of(Value.of("a"), Value.NULL));
+
+        append("SELECT 2 AS id, 'b' AS name, 'c' AS title", "{}", "");
+        assertThatThrownBy(() -> Scans.readRows(catalog, getTable()))
+                .hasMessageContaining("[name, title] of one data file all map to the field 'title'");
+    }
+
+    @Test
+    void mapsNamesThatDifferOnlyInADotlessI() throws IOException {
+        table.updateSchema()
+                .addColumn("sira", Types.StringType.get())
+                .addColumn("sıra", Types.StringType.get())
+                .commit();
+        importFirstFile();
+        append("SELECT 'dotted' AS SIRA, 'dotless' AS \"Sıra\"", "{}", "");
+        assertThat(Scans.readRows(catalog, getTable(), "sira", "sıra").getLast())
+                .containsExactly(Value.of("dotted"), Value.of("dotless"));
+
+        alter(new TableAlteration.DropColumn(List.of("sıra"), false));
+        assertThat(Scans.describeColumns(getTable())).isEqualTo("id integer, name varchar, sira varchar");
+    }
+
+    @Test
+    void movesAndRemovesThePropertiesOfColumns() {
+        String prefix = TableProperties.METRICS_MODE_COLUMN_CONF_PREFIX;
+        table.updateProperties()
+                .set(prefix + "id", "full")
+                .set(prefix + "Name", "none")
+                .commit();
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        alter(new TableAlteration.DropColumn(List.of("id"), false));
+        assertThat(table.properties())
+                .containsEntry(prefix + "title", "none")
+                .doesNotContainKeys(prefix + "id", prefix + "Name");
+    }
+
+    @Test
+    void refusesASnapshotWhoseColumnHadAnotherType() throws IOException {
+        long snapshotId = replaceColumn(Types.NestedField.optional(1, "id", Types.FloatType.get()));
+        String difference = "column 'id' had the type int, and now has float";
+        assertThatThrownBy(() -> rollBack(snapshotId)).hasMessageContaining(difference);
+        assertThatThrownBy(() -> readIds(getVersion("old"))).hasMessageContaining(difference);
+        assertThat(readIds(catalog.findTable(Scans.SESSION, "s", "t", new TableVersion.SnapshotId(snapshotId))
+                        .orElseThrow()))
+                .containsExactly(0L);
+    }
+
+    @Test
+    void refusesARollbackToRowsThatMayViolateNotNull() throws IOException {
+        long snapshotId = replaceColumn(Types.NestedField.required(1, "id", Types.IntegerType.get()));
+        assertThatThrownBy(() -> rollBack(snapshotId)).hasMessageContaining("column 'id' could be NULL");
+    }
+
+    @Test
+    void rollsBackPastAWidenedColumn() throws IOException {
+        rollBack(replaceColumn(Types.NestedField.optional(1, "id", Types.LongType.get())));
+        assertThat(readIds(getTable())).containsExactly(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"city", "truncate(city, 3)"})
+    void refusesAPartitionValueThatIsNotUtf8(String partitioning) {
+        Value latin1 = new Value.BytesValue("München".getBytes(StandardCharsets.ISO_8859_1));
+        assertThatThrownBy(() -> getLakehouse()
+                        .prepareCreate(
+                                "cities",
+                                Lakehouse.defineTable(List.of(new Column("city", VarcharType.VARCHAR)), partitioning),
+                                SaveMode.FAIL,
+                                List.of(List.of(latin1))))
+                .hasMessageContaining("is not valid UTF-8");
+    }
+
+    /** Returns the ID of the snapshot before the replacement, which is also the branch {@code old}. */
+    private long replaceColumn(Types.NestedField id) throws IOException {
+        append(ROWS.formatted(0, 1), FIELD_IDS, "");
+        long snapshotId = table.currentSnapshot().snapshotId();
+        table.manageSnapshots().createBranch("old", snapshotId).commit();
+        writer.buildTable(TableIdentifier.of("s", "t"), new Schema(id, SCHEMA.findField(2)))
+                .replaceTransaction()
+                .commitTransaction();
+        return snapshotId;
+    }
+
+    private void rollBack(long snapshotId) {
+        Lakehouse lake = getLakehouse();
+        lake.execute(Lakehouse.Write.of(lake.catalog().beginRollback(Lakehouse.createKey(), "s", "t", snapshotId)));
+    }
+
+    private void importFirstFile() throws IOException {
+        table.updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit();
+        append("SELECT 1 AS id, 'a' AS name", "{}", "");
+    }
+
+    private void addColumn(String name) {
+        alter(new TableAlteration.AddColumn(
+                List.of(), new ColumnDefinition(name, VarcharType.VARCHAR, true, null), false, null, false));
+    }
+
+    private void alter(TableAlteration alteration) {
+        Lakehouse lake = getLakehouse();
+        lake.execute(Lakehouse.Write.of(lake.catalog().beginAlterTable(Lakehouse.createKey(), "s", "t", alteration)));
+        table.refresh();
+    }
+}
