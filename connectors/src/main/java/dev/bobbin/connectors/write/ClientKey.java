@@ -5,5 +5,6 @@ package dev.bobbin.connectors.write;
  *
  * @param keyDigest a hexadecimal hash of the user and the key
  * @param statementDigest a hexadecimal hash of the statement and its parameters
+ * @param contextDigest a hexadecimal hash of what else decides the statement's meaning, such as the schemas of its tables
  */
-public record ClientKey(String keyDigest, String statementDigest) {}
+public record ClientKey(String keyDigest, String statementDigest, String contextDigest) {}

@@ -28,8 +28,10 @@ public final class IntervalParser {
         StringBuilder pattern = new StringBuilder("([-+]?)");
         for (int field = first; field <= last; field++) {
             String number = field == FIELDS.size() - 1 ? "(\\d+(?:\\.\\d*)?)" : "(\\d+)";
-            pattern.append(field == first ? number : "(?:" + SEPARATORS.get(field) + number + ")?");
+            pattern.append(field == first ? number : "(?:" + SEPARATORS.get(field) + number);
         }
+        // The groups are nested, so that only trailing fields can be absent.
+        pattern.repeat(")?", last - first);
         Matcher matcher = Pattern.compile(pattern.toString()).matcher(text.strip());
         checkArgument(matcher.matches(), "Invalid interval %s", text);
         BigDecimal total = BigDecimal.ZERO;

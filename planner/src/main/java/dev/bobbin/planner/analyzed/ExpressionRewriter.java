@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionRewriter {
     private ExpressionRewriter() {}
 
-    /** Applies {@code replacement}, and descends into the expressions for which it returns null. */
+    /** Applies {@code replacement}, and descends into the expressions for which it returns null. An unchanged call keeps its identity. */
+    @SuppressWarnings("ReferenceEquality")
     public static Expression rewrite(Expression expression, Function<Expression, @Nullable Expression> replacement) {
         ThreadControl.yieldIfNeeded();
         Expression replaced = replacement.apply(expression);
@@ -21,14 +22,17 @@ public final class ExpressionRewriter {
             return replaced;
         }
         if (expression instanceof Lambda lambda) {
-            return new Lambda(lambda.depth(), lambda.parameterTypes(), rewrite(lambda.body(), replacement));
+            Expression body = rewrite(lambda.body(), replacement);
+            return body == lambda.body() ? lambda : new Lambda(lambda.depth(), lambda.parameterTypes(), body);
         }
         if (expression instanceof Call call) {
             List<Expression> arguments = new ArrayList<>(call.arguments().size());
+            boolean changed = false;
             for (Expression argument : call.arguments()) {
                 arguments.add(rewrite(argument, replacement));
+                changed |= arguments.getLast() != argument;
             }
-            return new Call(call.name(), arguments, call.type());
+            return changed ? new Call(call.name(), arguments, call.type()) : call;
         }
         return expression;
     }

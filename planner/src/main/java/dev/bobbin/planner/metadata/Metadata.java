@@ -98,10 +98,7 @@ public final class Metadata {
 
     /** Raises PERMISSION_DENIED for a denied name, whether or not the table exists. */
     public void checkCanRead(TableName name) {
-        String baseTable = findStoredSchema(name.catalog(), name.schema())
-                .map(source -> source.getBaseTable(name.schema(), name.table()))
-                .orElse(name.table());
-        if (!canRead(name.catalog(), name.schema(), baseTable)) {
+        if (!canRead(name.catalog(), name.schema(), getBaseTable(name))) {
             throw createAccessError("read table " + name);
         }
     }
@@ -114,7 +111,7 @@ public final class Metadata {
     public WritableCatalog getWritableCatalog(SchemaName schema, @Nullable String table) {
         if (table == null
                 ? !rules.canChangeSchema(session.user(), schema.catalog(), schema.schema())
-                : !hasAccess(session.user(), Access.WRITE, schema.catalog(), schema.schema(), table)) {
+                : !canChange(new TableName(schema.catalog(), schema.schema(), table))) {
             throw createAccessError(table == null ? "change schema " + schema : "change table " + schema + "." + table);
         }
         if (findStoredSchema(schema.catalog(), schema.schema()).isEmpty()) {
@@ -187,6 +184,7 @@ public final class Metadata {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED, "Tables of schema " + schema + " have no versions");
         }
+        // All references of a statement share this table, so a view's owner must not widen its listing.
         return builtIn.stream()
                 .filter(table -> table.name().equals(name))
                 .findFirst()
@@ -196,7 +194,7 @@ public final class Metadata {
                         name,
                         table.columns(),
                         filter -> table.rows()
-                                .apply(new MetadataListing(this, catalog, filter))
+                                .apply(new MetadataListing(withGrantor(null), catalog, filter))
                                 .toList()));
     }
 
@@ -212,6 +210,18 @@ public final class Metadata {
         return new BobbinException(
                 StandardErrorCode.PERMISSION_DENIED,
                 "Access Denied: user '%s' cannot %s".formatted(session.user(), action));
+    }
+
+    /** A table or a view with the name of a metadata table would hide it, so that needs access to the base table too. */
+    private boolean canChange(TableName name) {
+        return hasAccess(session.user(), Access.WRITE, name.catalog(), name.schema(), name.table())
+                && hasAccess(session.user(), Access.WRITE, name.catalog(), name.schema(), getBaseTable(name));
+    }
+
+    private String getBaseTable(TableName name) {
+        return findStoredSchema(name.catalog(), name.schema())
+                .map(source -> source.getBaseTable(name.schema(), name.table()))
+                .orElse(name.table());
     }
 
     private boolean canRead(String catalog, @Nullable String schema, @Nullable String table) {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Looks up catalogs, schemas and tables, and reports a missing one at its position in the statement. */
 public record TableResolver(Metadata metadata) {
     public void checkCatalogExists(String catalog, Node node) {
-        List<String> catalogs = metadata.listCatalogs();
-        if (!catalogs.contains(catalog)) {
+        if (!metadata.listCatalogs().contains(catalog)) {
+            List<String> catalogs = metadata.withGrantor(null).listCatalogs();
             throw createError(
                     CATALOG_NOT_FOUND, node, "Catalog '%s' not found%s", catalog, suggestName(catalog, catalogs));
         }
@@ -36,7 +36,7 @@ public record TableResolver(Metadata metadata) {
                     node,
                     "Schema '%s' does not exist%s",
                     name.schema(),
-                    suggestName(name.schema(), metadata.listSchemas(name.catalog())));
+                    suggestName(name.schema(), metadata.withGrantor(null).listSchemas(name.catalog())));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.bobbin.planner.statement;
 
+import static com.google.common.base.Strings.nullToEmpty;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -10,15 +11,20 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
+import dev.bobbin.planner.syntax.SyntaxTrees;
 import io.trino.sql.SqlFormatter;
 import io.trino.sql.tree.CreateTableAsSelect;
+import io.trino.sql.tree.CurrentCatalog;
+import io.trino.sql.tree.CurrentSchema;
 import io.trino.sql.tree.Delete;
 import io.trino.sql.tree.Insert;
 import io.trino.sql.tree.Merge;
 import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.Statement;
+import io.trino.sql.tree.Table;
 import io.trino.sql.tree.TruncateTable;
 import io.trino.sql.tree.Update;
+import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -51,7 +57,11 @@ final class IdempotentWrites {
                         SqlFormatter.formatSql(statement),
                         context.listParameterValues().stream()
                                 .map(value -> List.of(value.type().toString(), context.evaluate(value)))
-                                .toList())));
+                                .toList())),
+                computeDigest(List.of(
+                        context.getSource().tokens().get(),
+                        listSessionNames(statement, session),
+                        ZoneId.of(session.timeZone()).normalized().getId())));
         Optional<Long> rowCount = target.catalog().findClientCommit(target.getSchema(), target.getTable(), key);
         if (rowCount.isPresent()) {
             return Optional.of(new PlannedStatement.NoChange(
@@ -65,6 +75,25 @@ final class IdempotentWrites {
             case PlannedStatement.Change(PlannedChange change) -> new PlannedStatement.Change(addKey.apply(change));
             default -> planned;
         });
+    }
+
+    /**
+     * Returns the session's catalog and schema, each if {@code statement} depends on it. No table is looked up, because a
+     * repeated statement must succeed even if its source has been dropped.
+     */
+    private static List<String> listSessionNames(Statement statement, Session session) {
+        int partCount = SyntaxTrees.streamNodes(statement)
+                .mapToInt(node -> switch (node) {
+                    case Table table -> table.getName().getParts().size();
+                    case CurrentSchema _ -> 1;
+                    case CurrentCatalog _ -> 2;
+                    default -> 3;
+                })
+                .min()
+                .orElseThrow();
+        return List.of(
+                partCount < 3 ? nullToEmpty(session.catalog()) : "",
+                partCount < 2 ? nullToEmpty(session.schema()) : "");
     }
 
     private static @Nullable Write findWrite(Statement statement) {

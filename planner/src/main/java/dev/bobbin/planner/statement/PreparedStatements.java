@@ -4,6 +4,7 @@ import static dev.bobbin.planner.metadata.MetadataRows.createColumns;
 import static dev.bobbin.planner.metadata.MetadataRows.createRow;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PARAMETER_USAGE;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
+import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
@@ -21,9 +22,10 @@ import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.statement.PlannedStatement.Rows;
 import dev.bobbin.planner.statement.PlannedStatement.UpdateSession;
+import dev.bobbin.planner.syntax.ParsedStatement;
 import dev.bobbin.planner.syntax.SemanticErrors;
 import dev.bobbin.planner.syntax.StatementParser;
-import io.trino.sql.SqlFormatter;
+import dev.bobbin.planner.syntax.SyntaxTrees;
 import io.trino.sql.tree.CreateTableAsSelect;
 import io.trino.sql.tree.Deallocate;
 import io.trino.sql.tree.Delete;
@@ -40,13 +42,12 @@ import io.trino.sql.tree.Parameter;
 import io.trino.sql.tree.Prepare;
 import io.trino.sql.tree.Query;
 import io.trino.sql.tree.Statement;
-import io.trino.sql.util.AstUtils;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Plans PREPARE, DEALLOCATE and DESCRIBE, and binds the parameters of EXECUTE. The client keeps the SQL text. */
 final class PreparedStatements {
@@ -55,11 +56,10 @@ final class PreparedStatements {
 
     private PreparedStatements() {}
 
-    static PlannedStatement planPrepare(Prepare node) {
+    static PlannedStatement planPrepare(Prepare node, String statementText) {
         checkPreparable(node.getStatement());
         return new UpdateSession(
-                "PREPARE",
-                new SessionUpdate.Prepare(node.getName().getValue(), SqlFormatter.formatSql(node.getStatement())));
+                "PREPARE", new SessionUpdate.Prepare(node.getName().getValue(), statementText));
     }
 
     static PlannedStatement planDeallocate(Deallocate node, Session session) {
@@ -79,7 +79,7 @@ final class PreparedStatements {
         }
     }
 
-    static Statement getStatement(Identifier name, Session session) {
+    static ParsedStatement getStatement(Identifier name, Session session) {
         return StatementParser.parse(getText(name, session));
     }
 
@@ -104,7 +104,7 @@ final class PreparedStatements {
     }
 
     static Rows describeInput(DescribeInput node, AnalysisContext context) {
-        Statement statement = getStatement(node.getName(), context.getSession());
+        Statement statement = getStatement(node.getName(), context.getSession()).statement();
         if ((statement instanceof Insert insert ? insert.getQuery() : statement) instanceof Query query) {
             QueryAnalyzer.analyzeQuery(query, context);
         }
@@ -116,14 +116,13 @@ final class PreparedStatements {
     }
 
     static Rows describeOutput(
-            DescribeOutput node,
-            AnalysisContext context,
-            BiFunction<Statement, AnalysisContext, PlannedStatement> planner) {
-        Statement statement = switch (node.getTarget()) {
-            case DescribeOutput.Target.InlineQuery inline -> inline.query();
-            case DescribeOutput.Target.PreparedStatement prepared ->
-                getStatement(prepared.name(), context.getSession());
-        };
+            DescribeOutput node, AnalysisContext context, Function<ParsedStatement, PlannedStatement> planner) {
+        ParsedStatement prepared = node.getTarget() instanceof DescribeOutput.Target.PreparedStatement target
+                ? getStatement(target.name(), context.getSession())
+                : null;
+        Statement statement = prepared == null
+                ? ((DescribeOutput.Target.InlineQuery) node.getTarget()).query()
+                : prepared.statement();
         List<List<Value>> rows = new ArrayList<>();
         if (statement instanceof Query query) {
             Relation relation = QueryAnalyzer.analyzeQuery(query, context);
@@ -141,7 +140,7 @@ final class PreparedStatements {
                     column -> rows.add(describeColumn(column, new TableName("", "", ""), false)));
         } else {
             checkPreparable(statement);
-            if (planner.apply(statement, context) instanceof Rows result) {
+            if (planner.apply(requireNonNull(prepared)) instanceof Rows result) {
                 result.columns().forEach(column -> rows.add(describeColumn(column, new TableName("", "", ""), false)));
             }
         }
@@ -183,7 +182,7 @@ final class PreparedStatements {
 
     /** Returns the parameters in the order of the text. */
     private static List<Parameter> listParameters(Statement statement) {
-        return AstUtils.preOrder(statement)
+        return SyntaxTrees.streamNodes(statement)
                 .filter(Parameter.class::isInstance)
                 .map(Parameter.class::cast)
                 .sorted(Comparator.comparing(

@@ -6,6 +6,7 @@ import dev.bobbin.planner.analyzer.relation.QueryAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.metadata.TableResolver;
+import dev.bobbin.planner.syntax.ParsedStatement;
 import dev.bobbin.planner.syntax.SemanticErrors;
 import dev.bobbin.planner.syntax.StatementParser;
 import io.trino.sql.tree.AddColumn;
@@ -75,7 +76,8 @@ public final class StatementPlanner {
     }
 
     public PlannedStatement planText(String sql) {
-        return planStatement(StatementParser.parse(sql), createContext(Map.of()));
+        ParsedStatement source = StatementParser.parse(sql);
+        return planStatement(source.statement(), createContext(source, Map.of()));
     }
 
     private PlannedStatement planStatement(Statement statement, AnalysisContext context) {
@@ -89,11 +91,16 @@ public final class StatementPlanner {
                 BoundStatement bound = bind(statement, context);
                 yield planStatement(bound.statement(), bound.context());
             }
-            case Prepare prepare -> PreparedStatements.planPrepare(prepare);
+            case Prepare prepare ->
+                PreparedStatements.planPrepare(prepare, context.getSource().bodyText());
             case Deallocate deallocate -> PreparedStatements.planDeallocate(deallocate, session);
-            case DescribeInput describe -> PreparedStatements.describeInput(describe, createContext(null));
+            case DescribeInput describe ->
+                PreparedStatements.describeInput(describe, createContext(context.getSource(), null));
             case DescribeOutput describe ->
-                PreparedStatements.describeOutput(describe, createContext(null), this::planStatement);
+                PreparedStatements.describeOutput(
+                        describe,
+                        createContext(context.getSource(), null),
+                        prepared -> planStatement(prepared.statement(), createContext(prepared, null)));
             case Use use -> SessionStatements.planUse(use, context);
             case SetSession set -> SessionStatements.planSet(set, context);
             case SetTimeZone set -> SessionStatements.planSetTimeZone(set, context);
@@ -134,7 +141,8 @@ public final class StatementPlanner {
                     case Insert insert -> RowStatements.planInsert(insert, context);
                     case Delete delete -> RowStatements.planDelete(delete, context);
                     case TruncateTable truncate -> RowStatements.planTruncate(truncate, context);
-                    case CreateView create -> ViewStatements.planCreate(create, createContext(Map.of()));
+                    case CreateView create ->
+                        ViewStatements.planCreate(create, createContext(context.getSource(), Map.of()));
                     case DropView drop -> ViewStatements.planDrop(drop, context);
                     case RenameView rename -> ViewStatements.planRename(rename, context);
                     case Update update -> RowStatements.planUpdate(update, context);
@@ -166,14 +174,18 @@ public final class StatementPlanner {
         };
     }
 
-    private BoundStatement bindParameters(Statement target, List<? extends Node> arguments, Node node) {
-        PreparedStatements.checkPreparable(target);
+    private BoundStatement bindParameters(ParsedStatement target, List<? extends Node> arguments, Node node) {
+        PreparedStatements.checkPreparable(target.statement());
         return new BoundStatement(
-                target,
-                createContext(PreparedStatements.bindParameters(target, arguments, node, createContext(Map.of()))));
+                target.statement(),
+                createContext(
+                        target,
+                        PreparedStatements.bindParameters(
+                                target.statement(), arguments, node, createContext(target, Map.of()))));
     }
 
-    private AnalysisContext createContext(@Nullable Map<NodeRef<Parameter>, Expression> parameterValues) {
-        return new AnalysisContext(QueryAnalyzer::analyzeQuery, resolver, session, parameterValues);
+    private AnalysisContext createContext(
+            ParsedStatement source, @Nullable Map<NodeRef<Parameter>, Expression> parameterValues) {
+        return new AnalysisContext(QueryAnalyzer::analyzeQuery, resolver, session, source, parameterValues);
     }
 }

@@ -12,7 +12,6 @@ import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.metadata.RelationKind;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
-import io.trino.sql.SqlFormatter;
 import io.trino.sql.tree.CreateView;
 import io.trino.sql.tree.DropView;
 import io.trino.sql.tree.Node;
@@ -39,7 +38,7 @@ final class ViewStatements {
         Session session = context.getSession();
         boolean invoker = node.getSecurity().equals(Optional.of(CreateView.Security.INVOKER));
         View view = new View(
-                SqlFormatter.formatSql(node.getQuery()),
+                context.getSource().bodyText(),
                 NewColumns.nameColumns(query, Optional.empty(), node),
                 session.catalog(),
                 session.schema(),

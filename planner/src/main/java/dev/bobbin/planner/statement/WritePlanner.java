@@ -16,6 +16,7 @@ import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.TableWrite;
 import dev.bobbin.planner.analyzer.change.RowChangeAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
+import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.optimizer.OptimizedPlan;
@@ -111,7 +112,7 @@ record WritePlanner(PlannedChange change, WritePlan write, AnalysisContext conte
     }
 
     private static Expression assignValue(Expression source, ColumnDefinition column) {
-        Expression value = ExpressionFactory.cast(source, column.type());
+        Expression value = StoredValues.convertValue(source, column.type());
         if (column.nullable()) {
             return value;
         }

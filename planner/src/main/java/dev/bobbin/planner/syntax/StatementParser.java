@@ -21,24 +21,25 @@ public final class StatementParser {
     /** A state takes about 4 kB. */
     private static final PredictionCache PREDICTIONS = new PredictionCache(30_000);
 
-    private static final SqlParser PARSER = new SqlParser((lexer, parser) -> {
-        PREDICTIONS.attach(lexer, parser);
-        guardParser(parser);
-    });
-
     private StatementParser() {}
 
-    public static Statement parse(String sql) {
+    public static ParsedStatement parse(String sql) {
         if (sql.length() > QueryLimits.MAX_TEXT_LENGTH) {
             throw new BobbinException(
                     StandardErrorCode.QUERY_TEXT_TOO_LARGE,
                     "Query text length (%s) exceeds the maximum length (%s)"
                             .formatted(sql.length(), QueryLimits.MAX_TEXT_LENGTH));
         }
+        SourceTextListener sourceText = new SourceTextListener();
+        SqlParser sqlParser = new SqlParser((lexer, parser) -> {
+            PREDICTIONS.attach(lexer, parser);
+            guardParser(parser);
+            sourceText.attach(parser);
+        });
         try {
-            Statement statement = PARSER.createStatement(sql);
+            Statement statement = sqlParser.createStatement(sql);
             checkDepth(statement, 0);
-            return statement;
+            return sourceText.addSourceText(statement);
         } catch (ParsingException e) {
             // The parser reports its own stack overflow as a syntax error.
             Failure failure = Failure.of(

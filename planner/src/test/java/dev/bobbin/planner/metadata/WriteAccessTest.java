@@ -11,7 +11,9 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.plan.stage.Split;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.statement.PlannedStatement;
 import java.io.IOException;
@@ -32,6 +34,7 @@ class WriteAccessTest {
             {"rules": [
               {"user": "owner", "access": "write"},
               {"schema": "open", "table": "hidden", "access": "none"},
+              {"schema": "open", "table": "prices", "access": "read"},
               {"schema": "open", "access": "write"},
               {"user": "analyst", "schema": "private", "table": "scratch", "access": "write"},
               {"user": "analyst", "access": "read"}
@@ -178,6 +181,42 @@ class WriteAccessTest {
             assertFails(PERMISSION_DENIED, () -> plan("guest", "TABLE open.\"hidden$%s\"".formatted(suffix)));
             assertFails(PERMISSION_DENIED, () -> plan("guest", "DESCRIBE open.\"hidden$%s\"".formatted(suffix)));
         }
+    }
+
+    @Test
+    void metadataTableOfAReadOnlyTableCannotBeHidden() {
+        commit("owner", "CREATE TABLE open.prices (a integer)");
+
+        assertFails(
+                PERMISSION_DENIED, () -> plan("guest", "CREATE OR REPLACE TABLE open.\"prices$files\" (a integer)"));
+    }
+
+    @Test
+    void errorOfABrokenViewNamesNoHiddenColumn() {
+        commit("owner", "CREATE VIEW open.all_columns AS TABLE private.salaries");
+        commit("owner", "ALTER TABLE private.salaries RENAME COLUMN a TO bonus");
+        commit("owner", "CREATE VIEW open.one_column AS SELECT bonus FROM private.salaries");
+        commit("owner", "ALTER TABLE private.salaries RENAME COLUMN bonus TO bonus2");
+
+        for (String sql : List.of("TABLE open.all_columns", "TABLE open.one_column")) {
+            assertThatThrownBy(() -> plan("owner", sql)).hasMessageContaining("bonus2");
+            assertThatThrownBy(() -> plan("guest", sql)).hasMessageNotContaining("bonus2");
+        }
+    }
+
+    @Test
+    void viewDoesNotWidenTheListingOfItsReader() {
+        commit("owner", "CREATE VIEW open.schema_names AS SELECT schema_name FROM information_schema.schemata");
+
+        PlannedStatement.Query query = (PlannedStatement.Query)
+                plan("guest", "SELECT s.schema_name FROM open.schema_names, information_schema.schemata s");
+
+        assertThat(query.tables().values())
+                .isNotEmpty()
+                .allSatisfy(table -> assertThat(table.listSplits(table.getColumns(), Expression.TRUE))
+                        .as("one split with the schemas open and information_schema")
+                        .singleElement()
+                        .returns(2L, Split::rowCount));
     }
 
     @Test

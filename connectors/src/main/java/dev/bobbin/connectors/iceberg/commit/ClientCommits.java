@@ -14,7 +14,8 @@ import org.apache.iceberg.TableMetadata;
 
 /**
  * The commits that clients have named, as table properties, which survive snapshot expiry and are the same for all clusters.
- * {@code bobbin.client-key.KEY_DIGEST} has the commit's time, its row count and the digest of its statement.
+ * {@code bobbin.client-key.KEY_DIGEST} has the commit's time, its row count and the digests of its statement and of
+ * that statement's context. Release 0.2.0 stored no context digest.
  */
 public record ClientCommits(TableMetadata table) {
     private static final String PREFIX = "bobbin.client-key.";
@@ -33,6 +34,12 @@ public record ClientCommits(TableMetadata table) {
                                 "Another statement changed this table under the same idempotency_key at %s; set a new key for each statement"
                                         .formatted(Instant.ofEpochMilli(Long.parseLong(parts.getFirst()))));
                     }
+                    if (parts.size() > 3 && !parts.get(3).equals(key.contextDigest())) {
+                        throw new BobbinException(
+                                ConnectorErrorCode.IDEMPOTENCY_KEY_REUSED,
+                                "A statement changed this table under the same idempotency_key at %s, with another catalog, schema, time zone or syntax; repeat it unchanged, or set a new key for a new write"
+                                        .formatted(Instant.ofEpochMilli(Long.parseLong(parts.getFirst()))));
+                    }
                     return Long.parseLong(parts.get(1));
                 });
     }
@@ -47,8 +54,9 @@ public record ClientCommits(TableMetadata table) {
                 .keySet();
         return TableMetadata.buildFrom(table)
                 .removeProperties(Set.copyOf(expired))
-                .setProperties(
-                        Map.of(PREFIX + key.keyDigest(), epochMillis + "," + rowCount + "," + key.statementDigest()))
+                .setProperties(Map.of(
+                        PREFIX + key.keyDigest(),
+                        epochMillis + "," + rowCount + "," + key.statementDigest() + "," + key.contextDigest()))
                 .build();
     }
 }

@@ -314,7 +314,7 @@ class TableChangeTest extends CatalogFixture {
 
     @Test
     void commitsOneOfTwoStatementsWithTheSameClientKey() throws IOException {
-        ClientKey clientKey = new ClientKey("load", "insert");
+        ClientKey clientKey = new ClientKey("load", "insert", "context");
         Function<ClientKey, Write> prepare = name -> {
             Write insert = first.prepareInsert("t", createRows(4, 6));
             return new Write(first.catalog().addClientKey(insert.handle(), name), insert.files());
@@ -324,7 +324,7 @@ class TableChangeTest extends CatalogFixture {
 
         assertThat(first.execute(retry)).isEqualTo(2);
         assertRejected(
-                () -> first.execute(prepare.apply(new ClientKey("load", "other"))),
+                () -> first.execute(prepare.apply(new ClientKey("load", "other", "context"))),
                 ConnectorErrorCode.IDEMPOTENCY_KEY_REUSED);
         assertRows("t", 0, 6);
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(6);

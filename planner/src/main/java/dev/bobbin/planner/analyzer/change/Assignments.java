@@ -14,6 +14,7 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
+import dev.bobbin.planner.analyzer.expression.StoredValues;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Node;
 import java.util.ArrayList;
@@ -61,10 +62,15 @@ public final class Assignments {
         return indexes;
     }
 
-    /** A cast that narrows a number fails on overflow, but one that narrows text would cut it silently. */
-    private static boolean canAssign(Type source, Type target) {
-        return TypeCoercion.canCoerce(source, target)
-                || (TypeCoercion.getCommonSuperType(source, target).isPresent() && !hasBoundedText(target));
+    /**
+     * A conversion that narrows a number fails on overflow, but one that narrows text would cut it silently. Rows that share only
+     * some field names, at different positions, match neither by name nor by position.
+     */
+    private static boolean canAssign(Type valueType, Type target) {
+        Type source = StoredValues.arrangeFields(valueType, target);
+        return !StoredValues.hasDisplacedField(source, target)
+                && (TypeCoercion.canCoerce(source, target)
+                        || (TypeCoercion.getCommonSuperType(source, target).isPresent() && !hasBoundedText(target)));
     }
 
     private static boolean hasBoundedText(Type type) {

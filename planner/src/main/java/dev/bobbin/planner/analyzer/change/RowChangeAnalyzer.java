@@ -18,6 +18,7 @@ import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.ExpressionScope;
 import dev.bobbin.planner.analyzer.expression.PlanBuilder;
+import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.relation.RelationAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Field;
@@ -219,7 +220,7 @@ public final class RowChangeAnalyzer {
         for (int i = 0; i < columns.size(); i++) {
             values.set(
                     columns.get(i),
-                    ExpressionFactory.cast(
+                    StoredValues.convertValue(
                             assigned.get(i), values.get(columns.get(i)).type()));
         }
         return values;

@@ -12,6 +12,7 @@ import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.AnalyzedNode.Aggregate;
 import dev.bobbin.planner.analyzed.AnalyzedNode.AggregateCall;
@@ -19,6 +20,7 @@ import dev.bobbin.planner.analyzed.AnalyzedNode.Grouping;
 import dev.bobbin.planner.analyzed.ExpressionRewriter;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Scope;
+import dev.bobbin.planner.analyzer.scope.WrittenExpressions;
 import dev.bobbin.planner.syntax.QueryLimits;
 import io.trino.sql.tree.GroupingOperation;
 import io.trino.sql.tree.Node;
@@ -141,8 +143,8 @@ public final class AggregationBuilder {
             if (candidate instanceof Expression.Literal) {
                 return candidate;
             }
-            ColumnReference key = keys.get(candidate);
-            if (key == null && context.getDirectSymbols(candidate).stream().anyMatch(ungroupedSymbols::contains)) {
+            ColumnReference key = findKey(candidate);
+            if (key == null && readsUngroupedSymbol(candidate)) {
                 throw createError(
                         EXPRESSION_NOT_AGGREGATE,
                         node,
@@ -151,6 +153,33 @@ public final class AggregationBuilder {
             }
             return key;
         });
+    }
+
+    /** A grouping set can have a key and omit its operands, so a part of a lowered construct prefers the keys of its operands. */
+    private @Nullable ColumnReference findKey(Expression expression) {
+        WrittenExpressions written = argumentScope.names().getWrittenExpressions();
+        ColumnReference key = keys.get(expression);
+        if (written == null) {
+            return key;
+        }
+        if (key == null) {
+            return readsUngroupedSymbol(expression)
+                    ? keys.get(WrittenExpressions.createIdentityCast(expression))
+                    : null;
+        }
+        return expression instanceof Call && !written.containsExpression(expression) && hasGroupedOperands(expression)
+                ? null
+                : key;
+    }
+
+    private boolean hasGroupedOperands(Expression expression) {
+        return !readsUngroupedSymbol(expression)
+                && Expressions.getChildren(expression).stream()
+                        .allMatch(child -> keys.containsKey(child) || hasGroupedOperands(child));
+    }
+
+    private boolean readsUngroupedSymbol(Expression expression) {
+        return context.getDirectSymbols(expression).stream().anyMatch(ungroupedSymbols::contains);
     }
 
     private List<Grouping> buildGroupings() {

@@ -21,6 +21,7 @@ import dev.bobbin.functions.signature.FunctionKind;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.planner.analyzer.scope.WrittenExpressions;
 import dev.bobbin.planner.syntax.SemanticErrors;
 import io.trino.sql.tree.FunctionCall;
 import io.trino.sql.tree.GroupingOperation;
@@ -45,7 +46,7 @@ final class CallAnalyzer {
     static Expression analyzeCall(FunctionCall node, ExpressionScope scope) {
         String name = node.getName().getSuffix();
         if (node.getName().getOriginalParts().size() == 2
-                && scope.names().findField(node.getName().getParts().subList(0, 1), node) != null) {
+                && NameAnalyzer.isValueName(node.getName().getOriginalParts().getFirst(), scope)) {
             return analyzeMethod(
                     node,
                     node.getName().getOriginalParts().getLast(),
@@ -55,7 +56,10 @@ final class CallAnalyzer {
         }
         Expression inlined = InlineFunction.expandCall(node, scope);
         if (inlined != null) {
-            return inlined;
+            // With grouping sets, the call must not match a key that is equal to the function's body.
+            return scope.names().getWrittenExpressions() == null
+                    ? inlined
+                    : WrittenExpressions.createIdentityCast(inlined);
         }
         FunctionKind kind = getKind(node);
         if (node.hasNamedArguments()) {

@@ -22,6 +22,7 @@ import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Scope;
+import dev.bobbin.planner.analyzer.scope.WrittenExpressions;
 import io.trino.sql.tree.ArithmeticBinaryExpression;
 import io.trino.sql.tree.ArithmeticUnaryExpression;
 import io.trino.sql.tree.Array;
@@ -71,6 +72,12 @@ public final class ExpressionAnalyzer {
         if (intercepted != null) {
             return intercepted;
         }
+        Expression lowered = lowerNode(node, scope);
+        WrittenExpressions written = scope.names().getWrittenExpressions();
+        return written == null ? lowered : written.addExpression(node, lowered);
+    }
+
+    private static Expression lowerNode(Node node, ExpressionScope scope) {
         return switch (node) {
             case Literal literal -> LiteralAnalyzer.analyzeLiteral(literal, scope.context());
             case Parameter parameter -> scope.context().getParameterValue(parameter);

@@ -41,7 +41,7 @@ public final class FrameAnalyzer {
 
     record Frame(Unit unit, Bound start, Bound end) {}
 
-    /** A frame, and the sort keys in the type that its bounds are compared in. */
+    /** A frame, and the sort keys, of which the first has the type that its bounds are compared in. */
     record Result(Frame frame, List<SortExpression> orderBy) {}
 
     private static final Bound CURRENT_ROW = new Bound(BoundType.CURRENT_ROW, null);
@@ -84,9 +84,15 @@ public final class FrameAnalyzer {
             }
         }
         Type commonType = type;
+        // The operator compares the bounds with the first key. If its cast can round, the exact key decides the order
+        // and the peers.
+        SortExpression key = orderBy.getFirst();
+        SortExpression compared = key.map(value -> cast(value, commonType));
+        boolean canRound = Types.isFloatingPoint(commonType)
+                && !Types.isFloatingPoint(key.expression().type());
         return new Result(
                 new Frame(unit, start.castValue(commonType), end.castValue(commonType)),
-                List.of(orderBy.getFirst().map(key -> cast(key, commonType))));
+                canRound ? List.of(compared, key) : List.of(compared));
     }
 
     private static Bound analyzeBound(FrameBound node, Unit unit, List<SortExpression> orderBy, ExpressionScope scope) {

@@ -1,88 +1,34 @@
 package dev.bobbin.planner.analyzer.expression;
 
-import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createCall;
-import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createFieldAccess;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIf;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIsNull;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createNull;
-import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createRow;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.MISSING_RETURN;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
-import com.google.common.collect.ImmutableList;
 import dev.bobbin.core.type.RowType;
-import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
+import dev.bobbin.functions.kernel.FunctionErrorCode;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
-import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.DeclaredFunction;
 import dev.bobbin.planner.analyzer.scope.Scope;
-import io.trino.sql.tree.AssignmentStatement;
-import io.trino.sql.tree.CaseStatement;
-import io.trino.sql.tree.CaseStatementWhenClause;
-import io.trino.sql.tree.CompoundStatement;
-import io.trino.sql.tree.ControlStatement;
-import io.trino.sql.tree.DereferenceExpression;
-import io.trino.sql.tree.ElseClause;
-import io.trino.sql.tree.ElseIfClause;
-import io.trino.sql.tree.ExistsPredicate;
 import io.trino.sql.tree.FunctionCall;
 import io.trino.sql.tree.FunctionSpecification;
 import io.trino.sql.tree.Identifier;
-import io.trino.sql.tree.IfStatement;
-import io.trino.sql.tree.Node;
 import io.trino.sql.tree.NullInputCharacteristic;
-import io.trino.sql.tree.ReturnStatement;
-import io.trino.sql.tree.SubqueryExpression;
-import io.trino.sql.tree.VariableDeclaration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A function of a WITH FUNCTION clause. Each call is replaced by the body, whose statements become one expression. */
 public final class InlineFunction {
-    /** The variables in scope by lower-case name. A block's declarations hide those of the enclosing blocks. */
-    private record Variables(Map<String, Expression> values, ExpressionScope scope) {
-        Variables with(String name, Expression value) {
-            Map<String, Expression> updated = new HashMap<>(values);
-            updated.put(name, value);
-            return new Variables(updated, scope);
-        }
-
-        Expression analyze(Node node) {
-            Expression result = ExpressionAnalyzer.analyze(node, scope.withInterceptor(this::intercept));
-            SharedOperand.checkSize(result, node);
-            return result;
-        }
-
-        private @Nullable Expression intercept(Node node, ExpressionScope innerScope) {
-            return switch (node) {
-                case Identifier name
-                when !innerScope.lambdaParameters().containsKey(NameAnalyzer.getLowerCaseName(name)) ->
-                    values.get(NameAnalyzer.getLowerCaseName(name));
-                case DereferenceExpression access
-                when access.getField().isPresent() ->
-                    NameAnalyzer.getRowField(
-                            ExpressionAnalyzer.analyze(access.getBase(), innerScope),
-                            NameAnalyzer.getLowerCaseName(access.getField().get()),
-                            access);
-                case SubqueryExpression _, ExistsPredicate _ ->
-                    throw createNotSupportedError(node, "A sub-query in a function");
-                default -> null;
-            };
-        }
-    }
-
     private final FunctionSpecification node;
     private final Scope declarationScope;
     private final List<Type> parameterTypes;
@@ -108,7 +54,7 @@ public final class InlineFunction {
         return scope.withFunction(new DeclaredFunction(node, scope));
     }
 
-    /** Returns null if no inline function has the name and takes the arguments. An exact match is preferred. */
+    /** Returns null if no inline function has the name and takes the arguments. The most specific overload is chosen. */
     static @Nullable Expression expandCall(FunctionCall call, ExpressionScope scope) {
         List<InlineFunction> candidates = scope.names().listFunctions().stream()
                 .filter(function -> function.node().getName().equals(call.getName()))
@@ -119,167 +65,80 @@ public final class InlineFunction {
         }
         List<Expression> arguments = ExpressionAnalyzer.analyzeAll(call.argumentValues(), scope);
         List<Type> types = Expressions.getTypes(arguments);
+
+        InlineFunction function = selectOverload(candidates, types, call);
+        return function == null
+                ? null
+                : function.expandBody(ExpressionFactory.castAll(arguments, function.parameterTypes), scope);
+    }
+
+    private static @Nullable InlineFunction selectOverload(
+            List<InlineFunction> candidates, List<Type> types, FunctionCall call) {
+        List<InlineFunction> applicable = candidates.stream()
+                .filter(function -> function.acceptsTypes(types))
+                .toList();
+        if (applicable.isEmpty()) {
+            return null;
+        }
         return Stream.concat(
-                        candidates.stream().filter(function -> function.parameterTypes.equals(types)),
-                        candidates.stream()
-                                .filter(function ->
-                                        TypeCoercion.canCoerce(RowType.of(types), RowType.of(function.parameterTypes))))
+                        applicable.stream().filter(function -> function.parameterTypes.equals(types)),
+                        applicable.stream()
+                                .filter(function -> applicable.stream()
+                                        .allMatch(other -> other.acceptsTypes(function.parameterTypes))))
                 .findFirst()
-                .map(function -> SharedOperand.bind(
-                        createRow(ExpressionFactory.castAll(arguments, function.parameterTypes)),
+                .orElseThrow(() -> createError(
+                        FunctionErrorCode.AMBIGUOUS_FUNCTION_CALL,
                         call,
-                        scope,
-                        (row, bodyScope) -> function.expandBody(
-                                IntStream.range(0, types.size())
-                                        .mapToObj(index -> createFieldAccess(row, index))
-                                        .toList(),
-                                bodyScope)))
-                .orElse(null);
+                        "Arguments of types %s fit the overloads %s of %s equally; cast them",
+                        types,
+                        applicable.stream()
+                                .map(function -> function.parameterTypes)
+                                .toList(),
+                        call.getName()));
+    }
+
+    private boolean acceptsTypes(List<Type> types) {
+        return TypeCoercion.canCoerce(RowType.of(types), RowType.of(parameterTypes));
     }
 
     private Expression expandBody(List<? extends Expression> arguments, ExpressionScope callScope) {
-        Variables variables = new Variables(
+        ExpressionScope bodyScope = new ExpressionScope(
+                callScope.context(),
+                declarationScope,
+                "A function",
+                null,
+                null,
                 Map.of(),
-                new ExpressionScope(
-                        callScope.context(),
-                        declarationScope,
-                        "A function",
-                        null,
-                        null,
-                        Map.of(),
-                        callScope.lambdaDepth(),
-                        ExpressionInterceptor.NONE));
-        for (int index = 0; index < arguments.size(); index++) {
-            Identifier name = node.getParameters()
-                    .get(index)
-                    .getName()
-                    .orElseThrow(
-                            () -> createError(INVALID_ARGUMENTS, node, "Each parameter of a function needs a name"));
-            variables = variables.with(NameAnalyzer.getLowerCaseName(name), arguments.get(index));
+                callScope.lambdaDepth(),
+                ExpressionInterceptor.NONE);
+        return bindParameters(arguments, 0, new FunctionVariables(Map.of(), bodyScope));
+    }
+
+    /** Returns the body, with the parameters from {@code index} on added to {@code variables}. */
+    private Expression bindParameters(List<? extends Expression> arguments, int index, FunctionVariables variables) {
+        if (index < arguments.size()) {
+            return variables.assignValue(
+                    getParameterName(index), arguments.get(index), next -> bindParameters(arguments, index + 1, next));
         }
-        Expression body = translateStatements(List.of(node.getStatement().orElseThrow()), variables, _ -> {
-            throw createError(MISSING_RETURN, node, "Function %s must end with a RETURN statement", node.getName());
-        });
+        Expression body = new FunctionBody(returnType, UnaryOperator.identity())
+                .translateStatements(List.of(node.getStatement().orElseThrow()), variables, _ -> {
+                    throw createError(
+                            MISSING_RETURN, node, "Function %s must end with a RETURN statement", node.getName());
+                });
         if (node.getRoutineCharacteristics().stream()
                 .anyMatch(each -> each instanceof NullInputCharacteristic nulls && !nulls.isCalledOnNull())) {
-            for (Expression argument : arguments) {
-                body = createIf(createIsNull(argument), createNull(returnType), body);
+            for (int parameter = 0; parameter < arguments.size(); parameter++) {
+                body = createIf(
+                        createIsNull(variables.analyze(getParameterName(parameter))), createNull(returnType), body);
             }
         }
         return body;
     }
 
-    /** Returns the function's result. {@code continuation} gives it if the statements end without RETURN. */
-    private Expression translateStatements(
-            List<? extends ControlStatement> statements,
-            Variables variables,
-            Function<Variables, Expression> continuation) {
-        if (statements.isEmpty()) {
-            return continuation.apply(variables);
-        }
-        Function<Variables, Expression> rest =
-                next -> translateStatements(statements.subList(1, statements.size()), next, continuation);
-        return switch (statements.getFirst()) {
-            case ReturnStatement result ->
-                ExpressionFactory.coerce(
-                        variables.analyze(result.getValue()), returnType, result, "The result of the function");
-            case CompoundStatement block -> executeBlock(block, variables, rest);
-            case AssignmentStatement assignment -> {
-                Type type = variables.analyze(assignment.getTarget()).type();
-                yield assignVariable(
-                        assignment.getTarget(), type, variables.analyze(assignment.getValue()), variables, rest);
-            }
-            case VariableDeclaration declaration -> declareVariables(declaration, 0, variables, rest);
-            case IfStatement choice -> {
-                Expression result = executeElse(choice.getElseClause(), variables, rest);
-                for (ElseIfClause clause : choice.getElseIfClauses().reversed()) {
-                    result = createBranch(
-                            variables.analyze(clause.getExpression()),
-                            translateStatements(clause.getStatements(), variables, rest),
-                            result,
-                            clause);
-                }
-                yield createBranch(
-                        variables.analyze(choice.getExpression()),
-                        translateStatements(choice.getStatements(), variables, rest),
-                        result,
-                        choice);
-            }
-            case CaseStatement choice -> {
-                Expression result = executeElse(choice.getElseClause(), variables, rest);
-                for (CaseStatementWhenClause clause : choice.getWhenClauses().reversed()) {
-                    Expression value = variables.analyze(clause.getExpression());
-                    Expression test = choice.getExpression()
-                            .<Expression>map(
-                                    operand -> createCall(clause, Operators.EQUAL, variables.analyze(operand), value))
-                            .orElse(value);
-                    result = createBranch(
-                            test, translateStatements(clause.getStatements(), variables, rest), result, clause);
-                }
-                yield result;
-            }
-            case ControlStatement other -> throw createNotSupportedError(other, "A loop in a function");
-        };
-    }
-
-    private Expression executeBlock(
-            CompoundStatement block, Variables outer, Function<Variables, Expression> continuation) {
-        List<ControlStatement> statements = ImmutableList.<ControlStatement>builder()
-                .addAll(block.getVariableDeclarations())
-                .addAll(block.getStatements())
-                .build();
-        return translateStatements(statements, outer, inner -> {
-            Map<String, Expression> values = new HashMap<>(inner.values());
-            block.getVariableDeclarations().stream()
-                    .flatMap(declaration -> declaration.getNames().stream())
-                    .map(NameAnalyzer::getLowerCaseName)
-                    .forEach(name ->
-                            values.compute(name, (_, _) -> outer.values().get(name)));
-            return continuation.apply(new Variables(values, inner.scope()));
-        });
-    }
-
-    private Expression executeElse(
-            Optional<ElseClause> clause, Variables variables, Function<Variables, Expression> continuation) {
-        return translateStatements(clause.map(ElseClause::getStatements).orElse(List.of()), variables, continuation);
-    }
-
-    private static Expression declareVariables(
-            VariableDeclaration declaration,
-            int nameIndex,
-            Variables variables,
-            Function<Variables, Expression> continuation) {
-        if (nameIndex == declaration.getNames().size()) {
-            return continuation.apply(variables);
-        }
-        Type type = TypeAnalyzer.analyzeType(declaration.getType());
-        Expression value = declaration.getDefaultValue().map(variables::analyze).orElse(createNull(type));
-        return assignVariable(
-                declaration.getNames().get(nameIndex),
-                type,
-                value,
-                variables,
-                next -> declareVariables(declaration, nameIndex + 1, next, continuation));
-    }
-
-    private static Expression assignVariable(
-            Identifier name,
-            Type type,
-            Expression value,
-            Variables variables,
-            Function<Variables, Expression> continuation) {
-        return SharedOperand.bind(
-                ExpressionFactory.coerce(value, type, name, "The value of " + name),
-                name,
-                variables.scope(),
-                (bound, scope) -> continuation.apply(
-                        new Variables(variables.values(), scope).with(NameAnalyzer.getLowerCaseName(name), bound)));
-    }
-
-    private static Expression createBranch(Expression test, Expression ifTrue, Expression otherwise, Node node) {
-        Expression result =
-                createIf(ExpressionFactory.coerce(test, SimpleType.BOOLEAN, node, "A condition"), ifTrue, otherwise);
-        SharedOperand.checkSize(result, node);
-        return result;
+    private Identifier getParameterName(int index) {
+        return node.getParameters()
+                .get(index)
+                .getName()
+                .orElseThrow(() -> createError(INVALID_ARGUMENTS, node, "Each parameter of a function needs a name"));
     }
 }

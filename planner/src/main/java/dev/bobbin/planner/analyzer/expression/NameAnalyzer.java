@@ -49,6 +49,12 @@ public final class NameAnalyzer {
         return value;
     }
 
+    /** Returns whether {@code name} is a column, a lambda parameter or a variable. */
+    static boolean isValueName(Identifier name, ExpressionScope scope) {
+        return findValue(List.of(getLowerCaseName(name)), name, scope) != null
+                || scope.interceptor().intercept(name, scope) != null;
+    }
+
     static Expression analyzeDereference(DereferenceExpression node, ExpressionScope scope) {
         Identifier field = node.getField()
                 .orElseThrow(() -> SemanticErrors.createNotSupportedError(node, "'*' inside an expression"));

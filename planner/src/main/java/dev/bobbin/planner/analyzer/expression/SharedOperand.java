@@ -5,6 +5,7 @@ import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createArr
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createTransform;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
+import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.LambdaParameter;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Lowers constructs that use one operand several times, such as BETWEEN, NULLIF and the simple CASE. */
 public final class SharedOperand {
@@ -29,7 +31,7 @@ public final class SharedOperand {
      * Returns {@code body} applied to the operand. A deterministic operand is repeated, since the expression compiler
      * evaluates equal sub-expressions once. Any other is bound to a lambda parameter, so that it has one value.
      */
-    static Expression bind(
+    public static Expression bind(
             Expression operand,
             Node node,
             ExpressionScope scope,
@@ -46,8 +48,16 @@ public final class SharedOperand {
             throw SemanticErrors.createNotSupportedError(
                     node, "WHEN IN, ANY or ALL with a sub-query, in a CASE whose operand is not deterministic");
         }
-        Expression results = createTransform(createArray(List.of(operand)), depth, _ -> result);
-        return ExpressionFactory.createCall(node, Operators.SUBSCRIPT, results, ExpressionFactory.createBigint(1));
+        return applyLambda(operand, depth, _ -> result);
+    }
+
+    /** Returns {@code body} of a lambda at {@code depth} for the value of {@code operand}, which is evaluated once and first. */
+    static Expression applyLambda(Expression operand, int depth, UnaryOperator<Expression> body) {
+        Expression results = createTransform(createArray(List.of(operand)), depth, body);
+        return new Expression.Call(
+                Operators.SUBSCRIPT,
+                List.of(results, ExpressionFactory.createBigint(1)),
+                ((ArrayType) results.type()).elementType());
     }
 
     /** Returns {@code lowering} in a scope where each of {@code operands} has one value, however often it is used. */

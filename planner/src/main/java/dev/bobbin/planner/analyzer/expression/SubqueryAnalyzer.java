@@ -47,18 +47,20 @@ final class SubqueryAnalyzer {
     private SubqueryAnalyzer() {}
 
     static Expression analyzeScalar(SubqueryExpression node, ExpressionScope scope) {
-        return scope.names().getSubqueryExpression(node, List.of(), () -> {
-            Body body = analyzeBody(node, scope);
-            Expression value = getRowValue(body.relation());
-            return createSubquery(Kind.SCALAR, body, value, List.of(), value.type(), scope);
-        });
+        return scope.names()
+                .getSubqueryExpression(node, List.of(), scope.context().getSubqueries(), () -> {
+                    Body body = analyzeBody(node, scope);
+                    Expression value = getRowValue(body.relation());
+                    return createSubquery(Kind.SCALAR, body, value, List.of(), value.type(), scope);
+                });
     }
 
     static Expression analyzeExists(ExistsPredicate node, ExpressionScope scope) {
-        return scope.names().getSubqueryExpression(node, List.of(), () -> {
-            Body body = analyzeBody((SubqueryExpression) node.getSubquery(), scope);
-            return createSubquery(Kind.EXISTS, body, Expression.TRUE, List.of(), SimpleType.BOOLEAN, scope);
-        });
+        return scope.names()
+                .getSubqueryExpression(node, List.of(), scope.context().getSubqueries(), () -> {
+                    Body body = analyzeBody((SubqueryExpression) node.getSubquery(), scope);
+                    return createSubquery(Kind.EXISTS, body, Expression.TRUE, List.of(), SimpleType.BOOLEAN, scope);
+                });
     }
 
     /** UNIQUE is true unless two rows without nulls are equal. */
@@ -170,7 +172,10 @@ final class SubqueryAnalyzer {
             Kind kind, boolean negated, Expression value, SubqueryExpression node, ExpressionScope scope) {
         return scope.names()
                 .getSubqueryExpression(
-                        node, List.of(kind, negated, value), () -> createComparison(kind, negated, value, node, scope));
+                        node,
+                        List.of(kind, negated, value),
+                        scope.context().getSubqueries(),
+                        () -> createComparison(kind, negated, value, node, scope));
     }
 
     private static Expression createComparison(

@@ -9,6 +9,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.ExpressionScope;
+import dev.bobbin.planner.analyzer.scope.Scope;
 import dev.bobbin.planner.syntax.QueryLimits;
 import io.trino.sql.tree.AutoGroupBy;
 import io.trino.sql.tree.GroupBy;
@@ -21,7 +22,9 @@ import io.trino.sql.tree.Parameter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /** Expands a GROUP BY clause to its grouping sets. */
@@ -29,12 +32,30 @@ final class GroupByAnalyzer {
     private final ExpressionScope scope;
     private final List<SelectItem> selectItems;
     private final Predicate<Expression> isScalar;
+    private final IntFunction<Expression> createItemKey;
 
-    /** {@code isScalar} tests that an expression contains no aggregate and no window function. */
-    GroupByAnalyzer(ExpressionScope scope, List<SelectItem> selectItems, Predicate<Expression> isScalar) {
+    /**
+     * @param isScalar tests that an expression contains no aggregate and no window function
+     * @param createItemKey returns the key for an index of {@code selectItems}
+     */
+    GroupByAnalyzer(
+            ExpressionScope scope,
+            List<SelectItem> selectItems,
+            Predicate<Expression> isScalar,
+            IntFunction<Expression> createItemKey) {
+        this.createItemKey = createItemKey;
         this.scope = scope;
         this.selectItems = selectItems;
         this.isScalar = isScalar;
+    }
+
+    /** Returns {@code names}, with a record of the written expressions if {@code node} can have several grouping sets. */
+    static Scope trackWrittenExpressions(Scope names, Optional<GroupBy> node) {
+        return node.stream()
+                        .flatMap(clause -> clause.getGroupingElements().stream())
+                        .anyMatch(GroupingSets.class::isInstance)
+                ? names.withWrittenExpressions()
+                : names;
     }
 
     List<Set<Expression>> analyzeGroupingSets(GroupBy node) {
@@ -48,10 +69,11 @@ final class GroupByAnalyzer {
     private List<Set<Expression>> expandElement(GroupingElement element) {
         if (element instanceof AutoGroupBy) {
             Set<Expression> keys = new LinkedHashSet<>();
-            for (SelectItem item : selectItems) {
+            for (int index = 0; index < selectItems.size(); index++) {
+                SelectItem item = selectItems.get(index);
                 if (isScalar.test(item.expression())) {
                     ExpressionFactory.checkComparable(item.expression().type(), item.node(), "GROUP BY");
-                    keys.add(item.expression());
+                    keys.add(createItemKey.apply(index));
                 }
             }
             return List.of(keys);
@@ -109,7 +131,7 @@ final class GroupByAnalyzer {
                     "GROUP BY clause cannot contain aggregations, window functions or grouping operations: %s",
                     item.node());
         }
-        return item.expression();
+        return createItemKey.apply((int) position - 1);
     }
 
     private static List<Set<Expression>> computeCrossProduct(

@@ -55,8 +55,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lowers JSON_TABLE to an expression whose value is the array of its rows, and unnests that. */
 final class JsonTableAnalyzer {
-    /** {@code array} has a row with a field for each of {@code columns}. */
-    private record Rows(Expression array, List<JsonTableColumnDefinition> columns) {}
+    /** {@code array} has a row with a field for each of {@code columns}, which are canonical names. */
+    private record Rows(Expression array, List<String> columns) {}
 
     /** The root path or a nested one. */
     private record Path(Optional<Identifier> name, StringLiteral text, List<JsonTableColumnDefinition> columns) {
@@ -101,7 +101,7 @@ final class JsonTableAnalyzer {
                 .filter(JsonTableSpecificPlan.class::isInstance)
                 .map(JsonTableSpecificPlan.class::cast)
                 .orElse(null);
-        List<JsonTableColumnDefinition> columns = root.streamAllColumns().toList();
+        List<String> columns = listNames(root.streamAllColumns());
         Expression array = SharedOperand.bindPathInputs(invocation, scope, inner -> {
             Expression document =
                     SqlJsonAnalyzer.analyzeInput(invocation.getInputExpression(), invocation.getInputFormat(), inner);
@@ -111,14 +111,7 @@ final class JsonTableAnalyzer {
                     createNull(new ArrayType(getRowType(rows, columns))),
                     arrangeColumns(rows, columns, rows, inner.lambdaDepth()));
         });
-        return UnnestAnalyzer.unnestRows(
-                input,
-                array,
-                columns.stream()
-                        .map(column -> getName(column).getCanonicalValue())
-                        .toList(),
-                outer,
-                scope.context());
+        return UnnestAnalyzer.unnestRows(input, array, columns, outer, scope.context());
     }
 
     /** Returns the rows for each item that the path finds in {@code context}. A null {@code plan} is the default one. */
@@ -135,7 +128,7 @@ final class JsonTableAnalyzer {
                 createArray(List.of(createRow(own.stream()
                         .map(column -> analyzeColumn(column, entry, itemScope))
                         .toList()))),
-                own);
+                listNames(own.stream()));
         List<Path> children = path.streamChildren().toList();
         if (plan != null && children.isEmpty() == plan instanceof PlanParentChild) {
             throw createError(INVALID_PLAN, plan, "The PLAN clause must list the nested paths of each path");
@@ -145,12 +138,12 @@ final class JsonTableAnalyzer {
             Rows nested = plan instanceof PlanParentChild step
                     ? evaluatePlan(step.getChild(), children, item, itemScope)
                     : evaluateSiblings(children, item, itemScope);
-            if (!nested.columns()
-                    .containsAll(
-                            children.stream().flatMap(Path::streamAllColumns).toList())) {
+            if (!nested.columns().containsAll(listNames(children.stream().flatMap(Path::streamAllColumns)))) {
                 throw createError(INVALID_PLAN, node, "The PLAN clause must list the nested paths of each path");
             }
-            nested = getParentChildType(plan) == JsonTablePlan.ParentChildPlanType.OUTER ? padIfEmpty(nested) : nested;
+            nested = getParentChildType(plan) == JsonTablePlan.ParentChildPlanType.OUTER
+                    ? padIfEmpty(nested, itemScope)
+                    : nested;
             rows = own.isEmpty()
                     ? nested
                     : combineRows(rows, nested, JsonTablePlan.SiblingsPlanType.CROSS, itemScope.lambdaDepth());
@@ -196,16 +189,16 @@ final class JsonTableAnalyzer {
         return evaluatePath(path, plan, item, scope);
     }
 
-    private Rows padIfEmpty(Rows rows) {
+    private Rows padIfEmpty(Rows rows, ExpressionScope scope) {
         Expression nullRow =
                 createArray(List.of(createNull(((ArrayType) rows.array().type()).elementType())));
-        Expression padded = createIf(createHasElements(rows.array(), node), rows.array(), nullRow);
-        SharedOperand.checkSize(padded, node);
+        Expression padded = SharedOperand.bind(
+                rows.array(), node, scope, (array, _) -> createIf(createHasElements(array, node), array, nullRow));
         return new Rows(padded, rows.columns());
     }
 
     private Rows combineRows(Rows first, Rows second, JsonTablePlan.SiblingsPlanType type, int depth) {
-        List<JsonTableColumnDefinition> columns = Stream.concat(first.columns().stream(), second.columns().stream())
+        List<String> columns = Stream.concat(first.columns().stream(), second.columns().stream())
                 .toList();
         if (type == JsonTablePlan.SiblingsPlanType.UNION) {
             return new Rows(
@@ -240,8 +233,7 @@ final class JsonTableAnalyzer {
     }
 
     /** Returns the rows with the fields {@code columns}. Those of {@code others} are null. */
-    private static Expression arrangeColumns(
-            Rows rows, List<JsonTableColumnDefinition> columns, Rows others, int depth) {
+    private static Expression arrangeColumns(Rows rows, List<String> columns, Rows others, int depth) {
         return createTransform(
                 rows.array(),
                 depth,
@@ -254,7 +246,7 @@ final class JsonTableAnalyzer {
                         .toList()));
     }
 
-    private static RowType getRowType(Rows rows, List<JsonTableColumnDefinition> columns) {
+    private static RowType getRowType(Rows rows, List<String> columns) {
         List<Type> types = ((RowType) ((ArrayType) rows.array().type()).elementType()).getFieldTypes();
         return RowType.of(columns.stream()
                 .map(column -> types.get(rows.columns().indexOf(column)))
@@ -305,6 +297,10 @@ final class JsonTableAnalyzer {
                 column.getLocation().orElseThrow(),
                 "lax $.\"" + getName(column).getCanonicalValue().replace("\"", "\"\"") + "\""));
         return JsonPathCompiler.compilePath(text, item, variables, scope);
+    }
+
+    private static List<String> listNames(Stream<JsonTableColumnDefinition> columns) {
+        return columns.map(column -> getName(column).getCanonicalValue()).toList();
     }
 
     private static Identifier getName(JsonTableColumnDefinition column) {

@@ -4,6 +4,7 @@ import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createAnd
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createRow;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expressions;
@@ -47,10 +48,19 @@ final class NearestAnalyzer {
             throw createNotSupportedError(
                     node.getMatch(), "A MATCH clause of NEAREST without the FROM relation on exactly one side");
         }
-        Expression condition = node.getWhere()
-                .map(where -> createAnd(ExpressionAnalyzer.analyzeBoolean(where, scope, "WHERE clause"), match))
-                .orElse(match);
-        PlanBuilder sortKeys = new PlanBuilder(new AnalyzedNode.Filter(candidates.node(), condition), context);
+        PlanBuilder keyed = new PlanBuilder(candidates.node(), context);
+        if (!CallProperties.isDeterministic(key)) {
+            // The filter and the sort must see one value of the key.
+            key = keyed.addColumn(key);
+            match = new Call(
+                    operator,
+                    candidateFirst ? List.of(key, operands.getLast()) : List.of(operands.getFirst(), key),
+                    match.type());
+        }
+        Expression condition = node.getWhere().isPresent()
+                ? createAnd(ExpressionAnalyzer.analyzeBoolean(node.getWhere().get(), scope, "WHERE clause"), match)
+                : match;
+        PlanBuilder sortKeys = new PlanBuilder(new AnalyzedNode.Filter(keyed.build(), condition), context);
         List<AnalyzedNode.Ordering> orderBy =
                 sortKeys.addSortKeys(List.of(new SortExpression(key, less != candidateFirst, false)));
         return candidates.withNode(new AnalyzedNode.Sort(sortKeys.build(), orderBy, 0, 1L));

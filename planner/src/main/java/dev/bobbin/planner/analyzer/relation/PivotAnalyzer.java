@@ -43,12 +43,16 @@ final class PivotAnalyzer {
 
     static Relation analyzePivot(Pivot node, Scope outerScope, AnalysisContext context) {
         Relation input = RelationAnalyzer.analyzeRelation(node.getInput(), outerScope, context);
-        ExpressionScope scope = ExpressionScope.of(context, outerScope.withFields(input.fields()), "PIVOT");
+        ExpressionScope scope = ExpressionScope.of(
+                context,
+                GroupByAnalyzer.trackWrittenExpressions(outerScope, node.getGroupBy())
+                        .withFields(input.fields()),
+                "PIVOT");
         AggregationBuilder aggregation = new AggregationBuilder(context, scope.names());
         Map<Expression, Node> keys = new LinkedHashMap<>();
         List<Set<Expression>> groupingSets = List.of(Set.of());
         if (node.getGroupBy().isPresent()) {
-            groupingSets = new GroupByAnalyzer(scope, List.of(), _ -> true)
+            groupingSets = new GroupByAnalyzer(scope, List.of(), _ -> true, _ -> Expression.TRUE)
                     .analyzeGroupingSets(node.getGroupBy().get());
             node.getGroupBy().get().getGroupingElements().stream()
                     .flatMap(element -> element.getExpressions().stream())

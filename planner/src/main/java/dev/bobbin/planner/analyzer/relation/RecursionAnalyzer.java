@@ -28,13 +28,13 @@ import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.NamedQuery;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.analyzer.scope.Scope;
+import dev.bobbin.planner.syntax.SyntaxTrees;
 import io.trino.sql.tree.Join;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
 import io.trino.sql.tree.Table;
 import io.trino.sql.tree.Union;
 import io.trino.sql.tree.WithQuery;
-import io.trino.sql.util.AstUtils;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -59,7 +59,7 @@ final class RecursionAnalyzer {
     }
 
     static long countReferences(Node root, String name) {
-        return AstUtils.preOrder(root)
+        return SyntaxTrees.streamNodes(root)
                 .filter(node -> node instanceof Table table
                         && table.getName().getParts().equals(List.of(name)))
                 .count();
@@ -142,7 +142,7 @@ final class RecursionAnalyzer {
                     "Recursive WITH query '%s' must be a UNION whose second operand refers to it exactly once",
                     name);
         }
-        if (AstUtils.preOrder(union).anyMatch(this::isOuterJoinOfReference)) {
+        if (SyntaxTrees.streamNodes(union).anyMatch(this::isOuterJoinOfReference)) {
             throw createError(
                     INVALID_RECURSIVE_REFERENCE,
                     node,

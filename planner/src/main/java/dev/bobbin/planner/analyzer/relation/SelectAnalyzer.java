@@ -13,6 +13,7 @@ import dev.bobbin.planner.analyzed.AnalyzedNode.Aggregate;
 import dev.bobbin.planner.analyzed.AnalyzedNode.Filter;
 import dev.bobbin.planner.analyzed.AnalyzedNode.Project;
 import dev.bobbin.planner.analyzed.ExpressionRewriter;
+import dev.bobbin.planner.analyzed.RandomCalls;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzer.expression.AggregationBuilder;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
@@ -26,6 +27,7 @@ import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Field;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.analyzer.scope.Scope;
+import dev.bobbin.planner.syntax.SyntaxTrees;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QuerySpecification;
 import io.trino.sql.tree.SortItem;
@@ -57,7 +59,8 @@ final class SelectAnalyzer {
         input = node.getFrom()
                 .map(from -> RelationAnalyzer.analyzeRelation(from, outerScope, context))
                 .orElse(new Relation(AnalyzedNode.SINGLE_ROW, List.of()));
-        Scope names = outerScope.withRelation(input);
+        Scope names = GroupByAnalyzer.trackWrittenExpressions(outerScope, node.getGroupBy())
+                .withRelation(input);
         inputScope = ExpressionScope.of(context, names, "WHERE clause");
         aggregation = new AggregationBuilder(context, names);
         windows = new WindowBuilder(context, new NamedWindows(node.getWindows(), names));
@@ -125,13 +128,29 @@ final class SelectAnalyzer {
         if (node.getGroupBy().isEmpty() && having == null && !aggregation.hasCalls()) {
             return plan;
         }
-        GroupByAnalyzer groupBy =
-                new GroupByAnalyzer(inputScope.withCollectors("GROUP BY clause", null, null), items, this::isScalar);
-        AnalyzedNode aggregate = aggregation.build(
-                plan, node.getGroupBy().map(groupBy::analyzeGroupingSets).orElse(List.of(Set.of())));
+        PlanBuilder keyColumns = new PlanBuilder(plan, context);
+        GroupByAnalyzer groupBy = new GroupByAnalyzer(
+                inputScope.withCollectors("GROUP BY clause", null, null),
+                items,
+                this::isScalar,
+                index -> createItemKey(index, keyColumns));
+        List<Set<Expression>> groupingSets =
+                node.getGroupBy().map(groupBy::analyzeGroupingSets).orElse(List.of(Set.of()));
+        AnalyzedNode aggregate = aggregation.build(keyColumns.build(), groupingSets);
         return having == null || havingNode == null
                 ? aggregate
                 : new Filter(aggregate, aggregation.rewrite(having, havingNode));
+    }
+
+    /** A select item that draws random values becomes a column, so that no equal item or key shares its values. */
+    private Expression createItemKey(int index, PlanBuilder keyColumns) {
+        SelectItem item = items.get(index);
+        if (RandomCalls.containsRandomCall(item.expression(), context.getSubqueries())) {
+            items.set(
+                    index,
+                    new SelectItem(item.node(), item.name(), keyColumns.addColumn(item.expression()), item.origin()));
+        }
+        return items.get(index).expression();
     }
 
     /** Analyzes the sort keys in a scope where the names of the SELECT list hide those of the FROM clause. */
@@ -155,15 +174,15 @@ final class SelectAnalyzer {
         }
         ExpressionScope scope = selectScope.withNames(selectScope.names().withFields(aliases));
         // A sub-query gets a new identity in this scope, so DISTINCT matches it by its text.
-        Map<Node, ColumnReference> outputsByNode = new HashMap<>();
+        Map<Object, ColumnReference> outputsByNode = new HashMap<>();
         for (int i = 0; i < items.size() && node.getSelect().isDistinct(); i++) {
             if (Subqueries.containsSubquery(items.get(i).expression())) {
-                outputsByNode.put(items.get(i).node(), outputs.get(i));
+                outputsByNode.put(SyntaxTrees.getStructure(items.get(i).node()), outputs.get(i));
             }
         }
         return SortExpression.getItems(node.getOrderBy()).stream()
                 .map(item -> {
-                    ColumnReference output = outputsByNode.get(item.getSortKey());
+                    ColumnReference output = outputsByNode.get(SyntaxTrees.getStructure(item.getSortKey()));
                     return output == null
                             ? SortAnalyzer.analyzeSortKey(item, outputs, scope)
                             : SortExpression.of(output, item);

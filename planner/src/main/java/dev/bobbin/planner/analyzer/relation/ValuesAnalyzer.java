@@ -7,6 +7,7 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -20,6 +21,7 @@ import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Field;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.analyzer.scope.Scope;
+import dev.bobbin.planner.logical.Calls;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Values;
 import java.util.ArrayList;
@@ -44,6 +46,9 @@ final class ValuesAnalyzer {
                             TYPE_MISMATCH, row, "Values rows have mismatched types: %s vs %s", previousType, type));
         }
         RowType rowType = commonType instanceof RowType row ? row : RowType.of(List.of(commonType));
+        if (commonType instanceof RowType && values.stream().anyMatch(ValuesAnalyzer::isRandomRow)) {
+            return unnestWholeRows(values, rowType, context);
+        }
         List<List<Expression>> rows = new ArrayList<>();
         for (Expression value : values) {
             rows.add(ExpressionFactory.castAll(splitRow(value, commonType), rowType.getFieldTypes()));
@@ -58,6 +63,23 @@ final class ValuesAnalyzer {
                         ? new AnalyzedNode.Values(symbols, rows)
                         : buildComputedRows(rows, symbols, rowType, context),
                 fields);
+    }
+
+    /** Returns whether {@link #splitRow} would repeat a non-deterministic call for each field. */
+    private static boolean isRandomRow(Expression value) {
+        return !Calls.isCall(value, Operators.ROW) && !CallProperties.isDeterministic(value);
+    }
+
+    private static Relation unnestWholeRows(List<Expression> values, RowType rowType, AnalysisContext context) {
+        Relation rows = UnnestAnalyzer.unnestRows(
+                AnalyzedNode.SINGLE_ROW,
+                ExpressionFactory.createArray(values.stream()
+                        .map(value -> ExpressionFactory.cast(value, rowType))
+                        .toList()),
+                rowType.fields().stream().map(RowType.Field::name).toList(),
+                false,
+                context);
+        return rows.withNode(PlanBuilder.retainColumns(rows.node(), rows.getSymbols()));
     }
 
     private static List<Expression> splitRow(Expression value, Type commonType) {

@@ -5,19 +5,24 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.VIEW_IS_RECURSIVE;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.VIEW_IS_STALE;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
+import com.google.common.collect.Streams;
 import dev.bobbin.connectors.View;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.Redaction;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.TimeType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
-import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.PlanBuilder;
+import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
@@ -26,7 +31,7 @@ import dev.bobbin.planner.syntax.StatementParser;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
 
 /** Replaces a view by its query, which is analyzed anew against the present tables. */
 public final class ViewAnalyzer {
@@ -49,29 +54,38 @@ public final class ViewAnalyzer {
                 outer.enterView(name, outer.session().withSchema(view.catalog(), view.schema()), view.owner());
         int privilegedReadCount = context.getPrivilegedReadCount();
         Relation relation = context.analyzeWithNames(inner, () -> analyzeText(name, view, node, context));
+        boolean readsHiddenTables = context.getPrivilegedReadCount() > privilegedReadCount;
         List<Column> actual = relation.getColumns();
-        if (actual.size() != view.columns().size()
-                || !IntStream.range(0, actual.size())
-                        .allMatch(index ->
-                                fitsColumn(actual.get(index), view.columns().get(index)))) {
+        List<Type> types = Streams.zip(
+                        actual.stream(),
+                        view.columns().stream(),
+                        (column, stored) -> column.name().equalsIgnoreCase(stored.name())
+                                ? findResultType(column.type(), stored.type())
+                                : Optional.<Type>empty())
+                .flatMap(Optional::stream)
+                .toList();
+        if (types.size() != actual.size() || types.size() != view.columns().size()) {
             throw createError(
                     VIEW_IS_STALE,
                     node,
                     "View '%s' is stale: it was stored with the columns %s, and its query now returns %s",
                     name,
                     formatColumns(view.columns()),
-                    formatColumns(actual));
+                    readsHiddenTables ? "others" : formatColumns(actual));
         }
-        List<Type> types = view.columns().stream().map(Column::type).toList();
-        AnalyzedNode rows =
-                PlanBuilder.project(relation.node(), ExpressionFactory.castAll(relation.getSymbols(), types), context);
-        return context.getPrivilegedReadCount() > privilegedReadCount ? new AnalyzedNode.SecureView(rows) : rows;
+        AnalyzedNode rows = PlanBuilder.project(
+                relation.node(),
+                Streams.zip(relation.getSymbols().stream(), types.stream(), StoredValues::convertValue)
+                        .toList(),
+                context);
+        return readsHiddenTables ? new AnalyzedNode.SecureView(rows) : rows;
     }
 
     /** An error's own location is in the view's text, so it is reported at the view's name. */
     private static Relation analyzeText(TableName name, View view, Node node, AnalysisContext context) {
+        int privilegedReadCount = context.getPrivilegedReadCount();
         try {
-            if (!(StatementParser.parse(view.sql()) instanceof Query query)) {
+            if (!(StatementParser.parse(view.sql()).statement() instanceof Query query)) {
                 throw new BobbinException(StandardErrorCode.SYNTAX_ERROR, "The text is not a query");
             }
             return QueryAnalyzer.analyzeQuery(query, context);
@@ -87,20 +101,49 @@ public final class ViewAnalyzer {
                     node,
                     "In view '%s': %s",
                     name,
-                    failure.message());
+                    // The message can name the columns of a table that the user cannot read.
+                    context.getPrivilegedReadCount() > privilegedReadCount
+                            ? Redaction.redactFailure(failure).message()
+                            : failure.message());
         }
     }
 
-    /** A catalog stores times at its own precision, which may be lower than the query's. */
-    private static boolean fitsColumn(Column actual, Column stored) {
-        return actual.name().equalsIgnoreCase(stored.name())
-                && (TypeCoercion.canCoerce(actual.type(), stored.type())
-                        || (actual.type() instanceof TimeType time
-                                && stored.type() instanceof TimeType storedTime
-                                && time.withZone() == storedTime.withZone())
-                        || (actual.type() instanceof TimestampType timestamp
-                                && stored.type() instanceof TimestampType storedTimestamp
-                                && timestamp.withZone() == storedTimestamp.withZone()));
+    /**
+     * Returns the type in which a view returns values of type {@code actual}, if they fit the stored type. A catalog stores field
+     * names in lower case and limits the precision of times, so those are the query's.
+     */
+    private static Optional<Type> findResultType(Type actual, Type stored) {
+        return switch (actual) {
+            case ArrayType from
+            when stored instanceof ArrayType to ->
+                findResultType(from.elementType(), to.elementType()).map(ArrayType::new);
+            case MapType from
+            when stored instanceof MapType to ->
+                findResultType(from.keyType(), to.keyType())
+                        .flatMap(key ->
+                                findResultType(from.valueType(), to.valueType()).map(value -> new MapType(key, value)));
+            case RowType from when stored instanceof RowType to -> findRowType(from, to);
+            case TimeType from
+            when stored instanceof TimeType to && from.withZone() == to.withZone() ->
+                TypeCoercion.getCommonSuperType(from, to);
+            case TimestampType from
+            when stored instanceof TimestampType to && from.withZone() == to.withZone() ->
+                TypeCoercion.getCommonSuperType(from, to);
+            default -> Optional.of(stored).filter(_ -> TypeCoercion.canCoerce(actual, stored));
+        };
+    }
+
+    /** The fields are matched by name, and have the stored order. */
+    private static Optional<Type> findRowType(RowType actual, RowType stored) {
+        List<RowType.Field> fields = Streams.zip(
+                        StoredValues.matchFields(actual, stored).orElse(List.of()).stream()
+                                .map(actual.fields()::get),
+                        stored.getFieldTypes().stream(),
+                        (field, storedType) -> findResultType(field.type(), storedType)
+                                .map(type -> new RowType.Field(field.name(), type)))
+                .flatMap(Optional::stream)
+                .toList();
+        return fields.size() == stored.fields().size() ? Optional.of(new RowType(fields)) : Optional.empty();
     }
 
     private static List<String> formatColumns(List<Column> columns) {

@@ -20,6 +20,7 @@ import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.metadata.TableResolver;
+import dev.bobbin.planner.syntax.ParsedStatement;
 import dev.bobbin.planner.syntax.QueryLimits;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.NodeRef;
@@ -42,6 +43,7 @@ public final class AnalysisContext {
 
     private final QueryAnalysis queryAnalysis;
     private final Session session;
+    private final ParsedStatement source;
     private final @Nullable Map<NodeRef<Parameter>, Expression> parameterValues;
     private final Subqueries subqueries = new Subqueries();
     private final Map<TableKey, Optional<Table>> tables = new LinkedHashMap<>();
@@ -57,15 +59,22 @@ public final class AnalysisContext {
             QueryAnalysis queryAnalysis,
             TableResolver resolver,
             Session session,
+            ParsedStatement source,
             @Nullable Map<NodeRef<Parameter>, Expression> parameterValues) {
         names = new NameContext(resolver, session, List.of());
         this.queryAnalysis = queryAnalysis;
         this.session = session;
+        this.source = source;
         this.parameterValues = parameterValues;
     }
 
     public Session getSession() {
         return session;
+    }
+
+    /** Returns the text that the statement was parsed from, which for EXECUTE is that of the prepared statement. */
+    public ParsedStatement getSource() {
+        return source;
     }
 
     public TableResolver getResolver() {

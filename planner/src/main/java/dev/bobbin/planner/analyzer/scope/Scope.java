@@ -7,14 +7,12 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
-import dev.bobbin.functions.FunctionRegistry;
-import dev.bobbin.functions.signature.FunctionProperty;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
-import io.trino.sql.tree.FunctionCall;
+import dev.bobbin.planner.analyzed.RandomCalls;
+import dev.bobbin.planner.analyzed.Subqueries;
+import dev.bobbin.planner.syntax.SyntaxTrees;
 import io.trino.sql.tree.Node;
-import io.trino.sql.tree.SampledRelation;
-import io.trino.sql.util.AstUtils;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -34,12 +32,15 @@ public final class Scope {
     private final Set<ColumnReference> outerSymbols = new LinkedHashSet<>();
     private final Map<List<Object>, Expression> subqueryExpressions = new HashMap<>();
 
+    private @Nullable WrittenExpressions writtenExpressions;
+
     private Scope(
             @Nullable Scope parent,
             List<Field> fields,
             Map<String, NamedQuery> namedQueries,
             List<DeclaredFunction> functions) {
         this.parent = parent;
+        writtenExpressions = parent == null ? null : parent.writtenExpressions;
         this.functions = functions;
         this.fields = fields;
         this.namedQueries = namedQueries;
@@ -79,6 +80,17 @@ public final class Scope {
                         .addAll(functions)
                         .add(function)
                         .build());
+    }
+
+    public Scope withWrittenExpressions() {
+        Scope scope = withFields(List.of());
+        scope.writtenExpressions = new WrittenExpressions();
+        return scope;
+    }
+
+    /** Returns null outside a query with grouping sets. */
+    public @Nullable WrittenExpressions getWrittenExpressions() {
+        return writtenExpressions;
     }
 
     public List<DeclaredFunction> listFunctions() {
@@ -147,15 +159,17 @@ public final class Scope {
      * Returns one expression for all equal deterministic sub-queries in this scope, so that they match in GROUP BY and run
      * once. {@code usage} is whatever else the expression depends on.
      */
-    public Expression getSubqueryExpression(Node subquery, List<Object> usage, Supplier<Expression> analysis) {
-        boolean deterministic = AstUtils.preOrder(subquery)
-                .noneMatch(node -> node instanceof SampledRelation
-                        || (node instanceof FunctionCall call
-                                && FunctionRegistry.hasProperty(
-                                        call.getName().getSuffix(), FunctionProperty.NONDETERMINISTIC)));
-        return deterministic
-                ? subqueryExpressions.computeIfAbsent(List.of(subquery, usage), _ -> analysis.get())
-                : analysis.get();
+    public Expression getSubqueryExpression(
+            Node subquery, List<Object> usage, Subqueries subqueries, Supplier<Expression> analysis) {
+        List<Object> key = List.of(SyntaxTrees.getStructure(subquery), usage);
+        Expression expression = subqueryExpressions.get(key);
+        if (expression == null) {
+            expression = analysis.get();
+            if (!RandomCalls.containsRandomCall(expression, subqueries)) {
+                subqueryExpressions.put(key, expression);
+            }
+        }
+        return expression;
     }
 
     @Nullable

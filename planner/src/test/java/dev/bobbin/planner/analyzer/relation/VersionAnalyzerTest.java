@@ -10,6 +10,7 @@ import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.metadata.TableResolver;
+import dev.bobbin.planner.syntax.ParsedStatement;
 import dev.bobbin.planner.syntax.StatementParser;
 import io.trino.sql.tree.Table;
 import io.trino.sql.util.AstUtils;
@@ -39,12 +40,14 @@ class VersionAnalyzerTest {
     private static TableVersion analyzeVersion(String clause) {
         Session session = Session.of("user", null, null, 10 * DAY_MILLIS);
         Metadata metadata = new Metadata(Catalogs.of(Map.of()), AccessRules.ALLOW_ALL, session);
-        Table table = (Table) AstUtils.preOrder(StatementParser.parse("SELECT * FROM t FOR " + clause))
+        ParsedStatement source = StatementParser.parse("SELECT * FROM t FOR " + clause);
+        Table table = (Table) AstUtils.preOrder(source.statement())
                 .filter(Table.class::isInstance)
                 .findFirst()
                 .orElseThrow();
         return VersionAnalyzer.analyzeVersion(
                 table.getQueryPeriod().orElseThrow(),
-                new AnalysisContext(QueryAnalyzer::analyzeQuery, new TableResolver(metadata), session, Map.of()));
+                new AnalysisContext(
+                        QueryAnalyzer::analyzeQuery, new TableResolver(metadata), session, source, Map.of()));
     }
 }

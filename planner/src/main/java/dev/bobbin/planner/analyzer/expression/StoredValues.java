@@ -1,0 +1,189 @@
+package dev.bobbin.planner.analyzer.expression;
+
+import static dev.bobbin.core.type.SimpleType.BOOLEAN;
+import static dev.bobbin.core.type.SimpleType.DOUBLE;
+import static dev.bobbin.core.type.SimpleType.REAL;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.cast;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createAnd;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createFailure;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createFieldAccess;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIf;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIsNull;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createNull;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createTransform;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Streams;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.functions.expression.CallProperties;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expression.Call;
+import dev.bobbin.plan.expression.Expression.Lambda;
+import dev.bobbin.plan.expression.Expression.LambdaParameter;
+import dev.bobbin.plan.expression.Operators;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Converts values to the type of a table's or a view's column. Unlike CAST, this matches the fields of a row by name where
+ * both types have the same names, and fails if a DOUBLE overflows a REAL.
+ */
+public final class StoredValues {
+    private StoredValues() {}
+
+    /** Returns the index in {@code source} of each field of {@code target}, if both have the same distinct names, ignoring case. */
+    public static Optional<List<Integer>> matchFields(RowType source, RowType target) {
+        List<String> sourceNames = listNames(source);
+        List<String> targetNames = listNames(target);
+        Set<String> names = Set.copyOf(sourceNames);
+        return names.size() == sourceNames.size()
+                        && names.size() == targetNames.size()
+                        && !names.contains("")
+                        && names.equals(Set.copyOf(targetNames))
+                ? Optional.of(targetNames.stream().map(sourceNames::indexOf).toList())
+                : Optional.empty();
+    }
+
+    /** Returns {@code source} with the fields of its rows in the order in which {@link #convertValue} stores them. */
+    public static Type arrangeFields(Type source, Type target) {
+        return switch (source) {
+            case ArrayType from
+            when target instanceof ArrayType to -> new ArrayType(arrangeFields(from.elementType(), to.elementType()));
+            case MapType from
+            when target instanceof MapType to ->
+                new MapType(
+                        arrangeFields(from.keyType(), to.keyType()), arrangeFields(from.valueType(), to.valueType()));
+            case RowType from
+            when target instanceof RowType to
+                    && from.fields().size() == to.fields().size() ->
+                new RowType(Streams.zip(
+                                listSourceIndexes(from, to).stream().map(from.fields()::get),
+                                to.getFieldTypes().stream(),
+                                (field, type) -> new RowType.Field(field.name(), arrangeFields(field.type(), type)))
+                        .toList());
+            default -> source;
+        };
+    }
+
+    /** Returns whether a cast would move a field of a row to another position than the target's field of that name has. */
+    public static boolean hasDisplacedField(Type source, Type target) {
+        return containsPair(source, target, StoredValues::displacesField);
+    }
+
+    /** {@code value} is outside any lambda. */
+    public static Expression convertValue(Expression value, Type target) {
+        return convertValue(value, target, 0);
+    }
+
+    private static Expression convertValue(Expression value, Type target, int lambdaDepth) {
+        if (!containsPair(
+                value.type(), target, (from, to) -> displacesField(from, to) || (from == DOUBLE && to == REAL))) {
+            return cast(value, target);
+        }
+        return switch (target) {
+            case ArrayType array ->
+                createTransform(
+                        value, lambdaDepth, element -> convertValue(element, array.elementType(), lambdaDepth + 1));
+            case MapType map ->
+                convertEntries(
+                        convertEntries(value, true, map.keyType(), lambdaDepth), false, map.valueType(), lambdaDepth);
+            default ->
+                CallProperties.isDeterministic(value)
+                        ? convertRepeatableValue(value, target, lambdaDepth)
+                        : SharedOperand.applyLambda(
+                                value,
+                                lambdaDepth,
+                                parameter -> convertRepeatableValue(parameter, target, lambdaDepth + 1));
+        };
+    }
+
+    private static Expression convertEntries(Expression map, boolean convertsKeys, Type target, int lambdaDepth) {
+        MapType type = (MapType) map.type();
+        List<Type> parameterTypes = List.of(type.keyType(), type.valueType());
+        int index = convertsKeys ? 0 : 1;
+        if (parameterTypes.get(index).equals(target)) {
+            return map;
+        }
+        Expression body = convertValue(
+                new LambdaParameter(lambdaDepth, index, parameterTypes.get(index)), target, lambdaDepth + 1);
+        return new Call(
+                convertsKeys ? "transform_keys" : "transform_values",
+                List.of(map, new Lambda(lambdaDepth, parameterTypes, body)),
+                convertsKeys ? new MapType(target, type.valueType()) : new MapType(type.keyType(), target));
+    }
+
+    private static Expression convertRepeatableValue(Expression value, Type target, int lambdaDepth) {
+        if (target instanceof RowType row) {
+            List<Expression> fields = Streams.zip(
+                            listSourceIndexes((RowType) value.type(), row).stream(),
+                            row.getFieldTypes().stream(),
+                            (index, type) -> convertValue(createFieldAccess(value, index), type, lambdaDepth))
+                    .toList();
+            return createIf(createIsNull(value), createNull(row), new Call(Operators.ROW, fields, row));
+        }
+        Expression narrowed = cast(value, REAL);
+        Expression overflows = createAnd(
+                new Call("is_infinite", List.of(cast(narrowed, DOUBLE)), BOOLEAN),
+                new Call("is_finite", List.of(value), BOOLEAN));
+        return createIf(
+                overflows,
+                createFailure(
+                        StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
+                        "A double value is out of range for a column of type real",
+                        REAL),
+                narrowed);
+    }
+
+    /** Returns whether {@code test} holds for the types, or for their parts at one position. */
+    private static boolean containsPair(Type source, Type target, BiPredicate<Type, Type> test) {
+        return test.test(source, target)
+                || switch (source) {
+                    case ArrayType from
+                    when target instanceof ArrayType to -> containsPair(from.elementType(), to.elementType(), test);
+                    case MapType from
+                    when target instanceof MapType to ->
+                        containsPair(from.keyType(), to.keyType(), test)
+                                || containsPair(from.valueType(), to.valueType(), test);
+                    case RowType from
+                    when target instanceof RowType to ->
+                        Streams.zip(
+                                        from.getFieldTypes().stream(),
+                                        to.getFieldTypes().stream(),
+                                        (first, second) -> containsPair(first, second, test))
+                                .anyMatch(Boolean::booleanValue);
+                    default -> false;
+                };
+    }
+
+    private static boolean displacesField(Type source, Type target) {
+        if (!(source instanceof RowType from && target instanceof RowType to)) {
+            return false;
+        }
+        List<String> targetNames = listNames(to);
+        return Streams.zip(
+                        listNames(from).stream(),
+                        targetNames.stream(),
+                        (name, targetName) -> !name.isEmpty() && !name.equals(targetName) && targetNames.contains(name))
+                .anyMatch(Boolean::booleanValue);
+    }
+
+    private static List<Integer> listSourceIndexes(RowType source, RowType target) {
+        return matchFields(source, target)
+                .orElseGet(
+                        () -> IntStream.range(0, source.fields().size()).boxed().toList());
+    }
+
+    private static List<String> listNames(RowType row) {
+        return row.fields().stream()
+                .map(field -> Strings.nullToEmpty(field.name()).toLowerCase(Locale.ROOT))
+                .toList();
+    }
+}
