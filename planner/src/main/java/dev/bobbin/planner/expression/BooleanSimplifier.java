@@ -1,6 +1,7 @@
 package dev.bobbin.planner.expression;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
@@ -121,7 +122,7 @@ public final class BooleanSimplifier {
                 : Optional.empty();
     }
 
-    /** Rewrites {@code (a AND b) OR (a AND c)} as {@code a AND (b OR c)}, which often uncovers a join key. */
+    /** Rewrites {@code (a AND b) OR (a AND c)} as {@code a AND (b OR c)}, which often uncovers a join key. A factor that can fail stays behind the terms that guard it. */
     private static Expression extractCommonFactors(List<Expression> disjuncts) {
         List<List<Expression>> terms =
                 disjuncts.stream().map(Expressions::splitConjuncts).toList();
@@ -131,13 +132,24 @@ public final class BooleanSimplifier {
                 .filter(factor -> factorSets.stream().allMatch(factors -> factors.contains(factor)))
                 .filter(ExpressionProperties::isMovable)
                 .collect(ImmutableSet.toImmutableSet());
-        if (common.isEmpty()) {
+        Set<Expression> leading = common.stream()
+                .filter(factor -> !CallProperties.canFail(factor)
+                        || terms.stream().allMatch(term -> common.containsAll(term.subList(0, term.indexOf(factor)))))
+                .collect(ImmutableSet.toImmutableSet());
+        // A guarded factor can follow the disjunction only if it guards no term itself.
+        boolean canExtractAll = terms.stream()
+                .flatMap(List::stream)
+                .allMatch(factor -> common.contains(factor) || !CallProperties.canFail(factor));
+        Set<Expression> extracted = canExtractAll ? common : leading;
+        if (extracted.isEmpty()) {
             return Calls.or(disjuncts);
         }
         List<Expression> remainders = terms.stream()
-                .map(term -> Expressions.combineConjuncts(
-                        term.stream().filter(factor -> !common.contains(factor)).toList()))
+                .map(term -> Expressions.combineConjuncts(term.stream()
+                        .filter(factor -> !extracted.contains(factor))
+                        .toList()))
                 .toList();
-        return and(Columns.concat(common, List.of(or(remainders))));
+        return and(
+                Columns.concat(Columns.concat(leading, List.of(or(remainders))), Sets.difference(extracted, leading)));
     }
 }

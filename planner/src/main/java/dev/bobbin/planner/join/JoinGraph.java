@@ -63,6 +63,9 @@ final class JoinGraph {
     private final List<Condition> conditions = new ArrayList<>();
     private final BitSet conditionIds = new BitSet();
 
+    /** The expressions with a TRY of the nodes that were added so far. */
+    private final List<Expression> tryExpressions = new ArrayList<>();
+
     JoinGraph(LogicalNode root) {
         addNode(root);
         conjuncts.stream().filter(ExpressionProperties::isMovable).forEach(this::addMovable);
@@ -181,10 +184,14 @@ final class JoinGraph {
     }
 
     private void addNode(LogicalNode node) {
-        if (!isJoinTree(node)) {
+        if (!isJoinTree(node) || (node instanceof ComputeNode compute && isReadInTry(compute))) {
             addVertex(new Vertex(node, null, new BitSet()), node.getOutputs());
             return;
         }
+        node.getExpressions().stream()
+                .filter(expression -> CallProperties.containsCall(
+                        expression, call -> call.name().equals(Operators.TRY)))
+                .forEach(tryExpressions::add);
         int firstVertex = vertices.size();
         addNode(node.getInputs().getFirst());
         switch (node) {
@@ -198,6 +205,12 @@ final class JoinGraph {
                 node.getExpressions().forEach(conjunct -> conjuncts.add(inlineDefinitions(conjunct)));
             }
         }
+    }
+
+    private boolean isReadInTry(ComputeNode compute) {
+        return tryExpressions.stream()
+                .anyMatch(
+                        expression -> ExpressionProperties.readsFailingColumnInTry(expression, compute::getDefinition));
     }
 
     private void addAttachment(JoinNode join, int firstVertex) {

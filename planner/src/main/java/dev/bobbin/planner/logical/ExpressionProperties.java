@@ -21,6 +21,8 @@ import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 
 /** The properties of an expression that decide which rewrites are valid. */
 public final class ExpressionProperties {
@@ -30,6 +32,33 @@ public final class ExpressionProperties {
     /** Returns whether {@code expression} can be evaluated on any rows, any number of times. */
     public static boolean isMovable(Expression expression) {
         return CallProperties.isDeterministic(expression) && !CallProperties.rejectsOrdinaryValues(expression);
+    }
+
+    /**
+     * Returns whether {@code expression} reads inside TRY a column whose definition can fail. That definition must not be inlined,
+     * or TRY would catch its error.
+     */
+    public static boolean readsFailingColumnInTry(
+            Expression expression, Function<ColumnReference, Expression> definitions) {
+        return CallProperties.containsCall(
+                expression,
+                call -> call.name().equals(Operators.TRY)
+                        && Columns.listReferences(call).stream()
+                                .map(definitions)
+                                .anyMatch(CallProperties::canFail));
+    }
+
+    /** Returns whether {@code expression} has one result for all inputs that GROUP BY treats as equal, such as 0 and -0. */
+    public static boolean isConstantInGroup(Expression expression) {
+        if (expression instanceof ColumnReference column) {
+            return hasExactEquality(column.type());
+        }
+        boolean onlyCompares = expression instanceof Call call
+                && (Comparison.find(call.name()).isPresent()
+                        || Set.of(Operators.IN, Operators.IS_NULL, Operators.NOT_DISTINCT)
+                                .contains(call.name()));
+        return Expressions.getChildren(expression).stream()
+                .allMatch(child -> (onlyCompares && child instanceof ColumnReference) || isConstantInGroup(child));
     }
 
     /** Returns whether each value of {@code type} equals itself and no other one, unlike NaN, zero or a zoned time. */

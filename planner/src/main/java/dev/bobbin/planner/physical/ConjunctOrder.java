@@ -1,6 +1,7 @@
 package dev.bobbin.planner.physical;
 
 import dev.bobbin.core.type.Representation;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -30,7 +31,7 @@ final class ConjunctOrder {
         }
         // The conjuncts on the same columns stay together, since the bounds of a range are selective only as a pair.
         Map<BitSet, List<Expression>> groups = conjuncts.stream()
-                .filter(ExpressionProperties::isMovable)
+                .filter(ConjunctOrder::canReorder)
                 .collect(Collectors.groupingBy(
                         Expressions::getReferencedColumns, LinkedHashMap::new, Collectors.toList()));
         record Ranked(List<Expression> conjuncts, double rank) {}
@@ -48,8 +49,14 @@ final class ConjunctOrder {
         return Columns.concat(
                 sorted,
                 conjuncts.stream()
-                        .filter(conjunct -> !ExpressionProperties.isMovable(conjunct))
+                        .filter(conjunct -> !canReorder(conjunct))
+                        .sorted(Comparator.comparing(conjunct -> !ExpressionProperties.isMovable(conjunct)))
                         .toList());
+    }
+
+    /** A conjunct that can overflow must follow those that are written before it, which may guard it. */
+    private static boolean canReorder(Expression conjunct) {
+        return CallProperties.isDeterministic(conjunct) && !CallProperties.canFail(conjunct);
     }
 
     private static double getCost(Expression expression) {

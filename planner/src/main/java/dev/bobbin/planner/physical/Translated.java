@@ -14,6 +14,7 @@ import dev.bobbin.plan.node.SortKey;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.planner.logical.Columns;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.OrderKey;
 import java.util.BitSet;
 import java.util.List;
@@ -103,7 +104,10 @@ record Translated(PlanNode node, List<ColumnReference> layout) {
      * as it is, so that it remains equal to its copies.
      */
     private static boolean canInline(Project inner, List<Expression> outer) {
-        if (!inner.expressions().stream().allMatch(CallProperties::isDeterministic)) {
+        if (!inner.expressions().stream().allMatch(CallProperties::isDeterministic)
+                || outer.stream()
+                        .anyMatch(expression -> ExpressionProperties.readsFailingColumnInTry(
+                                expression, column -> inner.expressions().get(column.index())))) {
             return false;
         }
         int[] useCounts = new int[inner.expressions().size()];

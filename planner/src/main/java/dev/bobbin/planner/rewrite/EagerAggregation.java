@@ -80,7 +80,10 @@ public final class EagerAggregation {
         if (!(node instanceof ComputeNode upper)) {
             return new ComputeNode(node, List.of());
         }
-        if (!(upper.input() instanceof ComputeNode lower)) {
+        if (!(upper.input() instanceof ComputeNode lower)
+                || upper.getExpressions().stream()
+                        .anyMatch(expression ->
+                                ExpressionProperties.readsFailingColumnInTry(expression, lower::getDefinition))) {
             return upper;
         }
         return new ComputeNode(

@@ -3,6 +3,7 @@ package dev.bobbin.planner.rewrite;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expression.Literal;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.planner.expression.BooleanSimplifier;
@@ -92,8 +93,8 @@ public final class PredicatePushdown {
             case ComputeNode compute -> pushThroughCompute(compute, conjuncts);
             case AggregateNode aggregate
             when aggregate.keys().isEmpty() -> addFilter(aggregate.withInput(rewrite(aggregate.input())), conjuncts);
-            case AggregateNode aggregate -> pushThrough(aggregate, conjuncts, Columns.getIds(aggregate.keys()));
-            case WindowNode window -> pushThrough(window, conjuncts, Columns.getIds(window.partitionKeys()));
+            case AggregateNode aggregate -> pushThroughGrouping(aggregate, conjuncts, aggregate.keys());
+            case WindowNode window -> pushThroughGrouping(window, conjuncts, window.partitionKeys());
             case ExpandNode expand ->
                 pushThrough(expand, conjuncts, expand.input().getOutputIds());
             case UnnestNode unnest ->
@@ -110,6 +111,17 @@ public final class PredicatePushdown {
         return pushThrough(node, Partition.of(conjuncts, conjunct -> canMoveTo(conjunct, passingIds)));
     }
 
+    /** Moves only the conjuncts that keep or drop whole groups of {@code keys}. */
+    private LogicalNode pushThroughGrouping(
+            SingleInputNode node, List<Expression> conjuncts, List<ColumnReference> keys) {
+        BitSet keyIds = Columns.getIds(keys);
+        return pushThrough(
+                node,
+                Partition.of(
+                        conjuncts,
+                        conjunct -> canMoveTo(conjunct, keyIds) && ExpressionProperties.isConstantInGroup(conjunct)));
+    }
+
     private LogicalNode pushThrough(SingleInputNode node, Partition partition) {
         LogicalNode input = push(node.input(), partition.accepted());
         return ValuesNode.isEmpty(input)
@@ -123,6 +135,7 @@ public final class PredicatePushdown {
         for (Expression conjunct : conjuncts) {
             Expression inlined = simplifier.substitute(conjunct, compute::getDefinition);
             if (CallProperties.isDeterministic(inlined)
+                    && !ExpressionProperties.readsFailingColumnInTry(conjunct, compute::getDefinition)
                     && (remaining.isEmpty() || !CallProperties.rejectsOrdinaryValues(inlined))
                     && ExpressionProperties.getDepth(inlined)
                             <= Math.max(MAX_INLINED_DEPTH, ExpressionProperties.getDepth(conjunct))
