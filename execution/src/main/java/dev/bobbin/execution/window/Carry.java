@@ -1,5 +1,6 @@
 package dev.bobbin.execution.window;
 
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.node.WindowCall;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param rowCount all omitted rows
  * @param lowerRankGroupCount the earlier peer groups that have no row in the chunk
  * @param states for an aggregate call, the one intermediate state of the omitted rows in its frames
+ * @param results for an aggregate call whose frame is the same for all evaluated rows, its result; it has no state then
  */
 record Carry(
         long earlierRowCount,
@@ -20,6 +22,7 @@ record Carry(
         long cumulativeRowCount,
         long rowCount,
         long lowerRankGroupCount,
-        Map<WindowCall, Vector> states) {
-    static final Carry NONE = new Carry(0, 0, 0, 0, 0, Map.of());
+        Map<WindowCall, Vector> states,
+        Map<WindowCall, Value> results) {
+    static final Carry NONE = new Carry(0, 0, 0, 0, 0, Map.of(), Map.of());
 }

@@ -1,6 +1,8 @@
 package dev.bobbin.execution.window;
 
 import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.vector.ConstantVector;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.execution.operator.Sources;
 import dev.bobbin.execution.task.OperatorContext;
@@ -42,6 +44,11 @@ record ChunkEvaluator(Window node, Chunk chunk, Carry carry, OperatorContext mem
             case POSITION, RANK -> new RankingFunctions(carry).create(call, chunk);
             case NEIGHBOR, FRAME_VALUE -> createValueFunction(call.name(), new ValueFunctions(call, chunk), frames);
             case AGGREGATE -> {
+                Value result = carry.results().get(call);
+                if (result != null) {
+                    yield batch -> ConstantVector.of(
+                            call.resultType(), result, batch.rows().rowCount());
+                }
                 if (call.name().equals("count") && call.modifiers().equals(WindowModifiers.DISTINCT)) {
                     SlidingDistinctCounter counter =
                             new SlidingDistinctCounter(call.arguments().getFirst(), chunk, memory);

@@ -1,6 +1,7 @@
 package dev.bobbin.execution.window;
 
 import dev.bobbin.core.vector.LongRange;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.execution.window.RangeSummary.ColumnSummary;
 import dev.bobbin.functions.kernel.Accumulator;
@@ -146,13 +147,17 @@ final class RangeContext {
     Carry computeCarry() {
         IntPredicate omitted = index -> !loaded.get(index);
         Map<WindowCall, Vector> states = new HashMap<>();
+        Map<WindowCall, Value> results = new HashMap<>();
         List<WindowCall> stateCalls = window.getUnboundedAggregates();
         for (int i = 0; i < stateCalls.size(); i++) {
             WindowCall call = stateCalls.get(i);
-            int[] indexes = selectRanges(omitted.and(index -> isInFrames(call.frame(), index)))
-                    .toArray();
-            if (indexes.length > 0) {
-                states.put(call, mergeStates(call, partition.getStates(i).gather(indexes, indexes.length)));
+            IntPredicate inFrames = index -> isInFrames(call.frame(), index);
+            if (hasOneFrame(call.frame())) {
+                // All tasks with this frame merge the same states in the same order, so they break ties and round
+                // alike.
+                results.put(call, mergeStates(i, inFrames).getResults(0, 1).getValue(0));
+            } else if (selectRanges(omitted.and(inFrames)).findAny().isPresent()) {
+                states.put(call, mergeStates(i, omitted.and(inFrames)).getStates(0, 1));
             }
         }
         return new Carry(
@@ -162,7 +167,16 @@ final class RangeContext {
                 countRows(omitted),
                 countPeerGroups(this::hasLowerRank)
                         - countPeerGroups(index -> hasLowerRank(index) && loaded.get(index)),
-                states);
+                states,
+                results);
+    }
+
+    /** Returns whether all evaluated rows have the same frame, which consists of whole ranges and which other tasks may have too. */
+    private boolean hasOneFrame(WindowFrame frame) {
+        return (frame.hasUnboundedStart() && frame.hasUnboundedEnd())
+                || (frame.unit() != WindowFrame.Unit.ROWS
+                        && frame.getBoundColumns().isEmpty()
+                        && partition.splitsPeerGroup(start));
     }
 
     private boolean hasLowerRank(int index) {
@@ -175,11 +189,16 @@ final class RangeContext {
                 || (frame.unit() != WindowFrame.Unit.ROWS && partition.areTied(index, start));
     }
 
-    private Vector mergeStates(WindowCall call, Vector states) {
+    /** Merges the selected ranges' states of the unbounded aggregate with the index {@code stateIndex}, in range order. */
+    private Accumulator mergeStates(int stateIndex, IntPredicate selection) {
+        int[] indexes = selectRanges(selection).toArray();
         Accumulator merged = FrameAggregator.createAccumulator(
-                FrameAggregator.getFunction(call, window.input().getOutputTypes()), 1);
-        merged.merge(new int[states.size()], states);
-        return merged.getStates(0, 1);
+                FrameAggregator.getFunction(
+                        window.getUnboundedAggregates().get(stateIndex),
+                        window.input().getOutputTypes()),
+                1);
+        merged.merge(new int[indexes.length], partition.getStates(stateIndex).gather(indexes, indexes.length));
+        return merged;
     }
 
     private IntStream selectRanges(IntPredicate selection) {

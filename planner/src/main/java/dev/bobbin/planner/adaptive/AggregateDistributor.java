@@ -22,7 +22,8 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
                     && aggregate.calls().stream().allMatch(AggregateCall::isMergeable);
             // A partial step would have passed the rows of a slightly hot key through as well.
             boolean hasExchangedRows = aggregate.exchangesRows() && aggregate.input() instanceof ExchangeRead;
-            if (input.partitioning().groups(keys) && !(divisible && !hasExchangedRows && canSplitHotPartition(input))) {
+            if (input.partitioning().groups(keys)
+                    && !(divisible && !hasExchangedRows && step.canSplitHotPartition(input))) {
                 return applyAggregate(aggregate, input.keepPartitionsWhole());
             }
             if (!divisible) {
@@ -52,14 +53,6 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
                     getMergingCalls(aggregate),
                     aggregate.estimatedRowCount()));
         });
-    }
-
-    /** Returns false if an operator of {@code input} needs each partition in one task anyway. */
-    private boolean canSplitHotPartition(Pipeline input) {
-        return input.source() instanceof TaskSource.Partitions partitions
-                && partitions.inputs().stream().anyMatch(TaskSource.PartitionedInput::divisible)
-                && !step.findHotPartitions(input, CostModel.MAX_COMPUTED_PARTITION_SHARES)
-                        .isEmpty();
     }
 
     /** {@code keyColumns} are the columns of {@code rows} that hold the aggregate's keys. */

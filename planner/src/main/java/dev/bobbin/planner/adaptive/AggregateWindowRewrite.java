@@ -24,7 +24,8 @@ final class AggregateWindowRewrite {
 
     static boolean supports(Window window) {
         return window.calls().stream()
-                .allMatch(call -> call.modifiers().isMergeable()
+                .allMatch(call -> call.getKind() == WindowCall.Kind.AGGREGATE
+                        && call.modifiers().isMergeable()
                         && isOrderInsensitive(call)
                         && coversPartition(call.frame(), window));
     }

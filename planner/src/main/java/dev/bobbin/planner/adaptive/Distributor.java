@@ -28,6 +28,7 @@ import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.planner.adaptive.RemainingPlan.PartitionRange;
 import dev.bobbin.planner.adaptive.RemainingPlan.StageSummary;
+import dev.bobbin.planner.logical.Reproducibility;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +86,8 @@ final class Distributor {
         }
         Distribution distribution = distributeNode(node, List.of());
         if (distribution instanceof Pipeline pipeline) {
-            if (step.getCosts().fitsOneTask(pipeline.estimate()) && PlanTrees.isRepeatable(node)) {
+            boolean readsStages = PlanTrees.streamReadStageIds(node).findAny().isPresent();
+            if (step.getCosts().fitsOneTask(pipeline.estimate()) && !readsStages && Reproducibility.canCopy(node)) {
                 return step.toSingleTask(pipeline);
             }
             distribution = new Deferred(addRepeatedStage(node, pipeline));

@@ -15,6 +15,7 @@ import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Union;
 import dev.bobbin.planner.adaptive.RemainingPlan.SavedFilter;
+import dev.bobbin.planner.logical.Reproducibility;
 import java.util.List;
 
 /**
@@ -28,7 +29,7 @@ record JoinBypass(Distributor distributor, StepBuilder step, Join join) {
         if ((join.type() != JoinType.LEFT && join.type() != JoinType.LEFT_ANTI)
                 || keys.size() != 1
                 || keys.getFirst().nullsEqual()
-                || !PlanTrees.isDeterministic(join.left())) {
+                || !Reproducibility.canCopy(join.left())) {
             return false;
         }
         PlanNode source = join.left() instanceof Project project

@@ -10,6 +10,7 @@ import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.planner.adaptive.PushedFilter.KeyColumn;
 import dev.bobbin.planner.adaptive.StageSettings.JoinDistribution;
 import dev.bobbin.planner.cost.Costs;
+import dev.bobbin.planner.logical.Reproducibility;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -204,13 +205,14 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
                         getEstimator().estimateRows(right).getSize());
     }
 
+    /** Such a build side is computed again for each worker, for each stage that it filters, and for a partitioned join. */
     private boolean canComputeOnEachWorker(Pipeline build) {
         Estimate rows = build.estimate();
         boolean isBroadcastTable = build.source() instanceof TaskSource.Splits
                 && step.getCosts().shouldScanOnEachWorker(rows)
                 && isBroadcastCheaper(getEstimator().estimateRows(join.left()), rows.withRowCount(rows.maxRowCount()));
         return (isBroadcastTable || step.getCosts().shouldComputeOnEachWorker(rows))
-                && PlanTrees.isDeterministic(join.right());
+                && Reproducibility.canCopy(join.right());
     }
 
     /** Chooses the join's distribution, given a build side whose size is known or bounded. */
@@ -245,8 +247,9 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
         if (!(join.right() instanceof ExchangeRead)) {
             return deferJoin(join.left(), step.addStage(build, new StageOutput.Single()));
         }
-        boolean canRepeatProbe = join.left() instanceof ExchangeRead || PlanTrees.isRepeatable(join.left());
-        return new JoinPipelines(join, probe, build).runAsGrid(join.type() == JoinType.INNER && canRepeatProbe);
+
+        return new JoinPipelines(join, probe, build)
+                .runAsGrid(join.type() == JoinType.INNER && Reproducibility.canCopy(join.left()));
     }
 
     /** Returns whether a probe side that one task would read is multiplied into enough work for many. */

@@ -5,6 +5,7 @@ import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.JoinKey;
 import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.plan.node.SharedRead;
+import dev.bobbin.planner.logical.Reproducibility;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -47,7 +48,7 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
     /** Each task joins one range of partitions. Both inputs must be partitioned on {@code keys}, in order. */
     Pipeline runByPartition(List<JoinKey> keys) {
         JoinType type = join.type();
-        boolean canReplicateLeft = type == JoinType.INNER || type == JoinType.RIGHT || !type.hasLeftColumns();
+        boolean canReplicateLeft = canReplicateLeft(type);
         TaskSource source = mergeSources(canReplicateLeft);
         List<BitSet> keyColumns = new ArrayList<>();
         for (int i = 0; i < keys.size(); i++) {
@@ -70,6 +71,10 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
                 estimate(right.estimate().work()));
     }
 
+    static boolean canReplicateLeft(JoinType type) {
+        return type == JoinType.INNER || type == JoinType.RIGHT || !type.hasLeftColumns();
+    }
+
     private TaskSource mergeSources(boolean canReplicateLeft) {
         if (left.source() instanceof TaskSource.Buckets first && right.source() instanceof TaskSource.Buckets second) {
             return new TaskSource.Buckets(Stream.concat(first.scans().stream(), second.scans().stream())
@@ -77,12 +82,10 @@ record JoinPipelines(Join join, Pipeline left, Pipeline right) {
         }
         // Splitting a partition of one side makes several tasks compute that partition of the other side.
         return new TaskSource.Partitions(Stream.of(
-                        join.type().canReplicateRight() && PlanTrees.isDeterministic(right.root())
+                        join.type().canReplicateRight() && Reproducibility.canCopy(right.root())
                                 ? left
                                 : left.keepPartitionsWhole(),
-                        canReplicateLeft && PlanTrees.isDeterministic(left.root())
-                                ? right
-                                : right.keepPartitionsWhole())
+                        canReplicateLeft && Reproducibility.canCopy(left.root()) ? right : right.keepPartitionsWhole())
                 .flatMap(side -> ((TaskSource.Partitions) side.source()).inputs().stream())
                 .toList());
     }

@@ -9,6 +9,7 @@ import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.planner.logical.Reproducibility;
 import java.util.List;
 import java.util.Optional;
 
@@ -57,8 +58,10 @@ record PartitionedJoin(StepBuilder step, Join join) {
         List<JoinKey> keys = findPartitionKeys(probe, getLeftColumns(join.getEqualityKeys()))
                 .or(() -> findPartitionKeys(build, getRightColumns(join.getEqualityKeys())))
                 .orElseGet(join::getPartitionKeys);
-        boolean probeReady = isPartitionedOn(probe, getLeftColumns(keys), keys);
-        boolean buildReady = isPartitionedOn(build, getRightColumns(keys), keys);
+        boolean probeReady = isPartitionedOn(probe, getLeftColumns(keys), keys)
+                && !(JoinPipelines.canReplicateLeft(join.type()) && mustSaveForHotPartition(probe, build));
+        boolean buildReady = isPartitionedOn(build, getRightColumns(keys), keys)
+                && !(join.type().canReplicateRight() && mustSaveForHotPartition(build, probe));
         if (probeReady && buildReady) {
             return new JoinPipelines(join, probe, build).runByPartition(keys);
         }
@@ -71,6 +74,11 @@ record PartitionedJoin(StepBuilder step, Join join) {
         return new Deferred(join.withInputs(List.of(
                 probeReady ? join.left() : addProbeStage(probe, build.estimate(), keys),
                 buildReady ? join.right() : addBuildStage(probe.estimate(), build, keys))));
+    }
+
+    /** Returns whether {@code other} has a hot partition, whose tasks could not each compute their rows of {@code input}. */
+    private boolean mustSaveForHotPartition(Pipeline input, Pipeline other) {
+        return !Reproducibility.canCopy(input.root()) && step.canSplitHotPartition(other);
     }
 
     private static boolean isScan(Pipeline input) {

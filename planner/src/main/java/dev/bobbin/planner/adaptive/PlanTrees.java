@@ -105,9 +105,4 @@ final class PlanTrees {
         return new Project(
                 node, List.of(Expressions.referenceAll(node.getOutputTypes()).get(column)));
     }
-
-    /** Tasks read an exchange in different orders, which can change the order of peers and floating-point sums. */
-    static boolean isRepeatable(PlanNode root) {
-        return isDeterministic(root) && streamReadStageIds(root).findAny().isEmpty();
-    }
 }

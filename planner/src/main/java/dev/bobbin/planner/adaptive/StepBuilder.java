@@ -89,6 +89,14 @@ final class StepBuilder {
                 : List.of();
     }
 
+    /** Returns whether {@code input} has a hot partition, and none of its operators needs each partition in one task. */
+    boolean canSplitHotPartition(Pipeline input) {
+        return input.source() instanceof TaskSource.Partitions partitions
+                && partitions.inputs().stream().anyMatch(TaskSource.PartitionedInput::divisible)
+                && !findHotPartitions(input, CostModel.MAX_COMPUTED_PARTITION_SHARES)
+                        .isEmpty();
+    }
+
     RowSize getRowSize(TableScan scan) {
         return scans.get(scan.inputId()).rowSize();
     }

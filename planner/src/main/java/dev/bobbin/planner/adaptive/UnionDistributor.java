@@ -15,8 +15,12 @@ import java.util.function.Predicate;
 /** Distributes a union as one pipeline, each of whose tasks reads for one branch. */
 record UnionDistributor(Distributor distributor, StepBuilder step, Union union) {
     Distribution distribute(List<PushedFilter> filters) {
+        // Only some branches might apply a filter, so an operator that needs whole keys would see a part of a key's
+        // rows.
+        List<PushedFilter> optionalFilters =
+                filters.stream().filter(PushedFilter::optional).toList();
         List<Distribution> inputs = union.inputs().stream()
-                .map(input -> distributor.distribute(input, filters))
+                .map(input -> distributor.distribute(input, optionalFilters))
                 .toList();
         if (inputs.stream().anyMatch(Deferred.class::isInstance)) {
             // A branch that will have to be saved is saved now, so that it needs no step of its own.

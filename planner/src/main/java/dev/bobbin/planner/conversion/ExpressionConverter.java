@@ -90,8 +90,12 @@ final class ExpressionConverter {
         String comparison = subquery.kind().getComparison();
         SubqueryPlanner.Planned planned;
         if (comparison != null) {
-            planned =
-                    planner.planAny(outer, operand, Comparison.find(comparison).orElseThrow(), query);
+            planned = planner.planAny(
+                    outer,
+                    operand,
+                    Comparison.find(comparison).orElseThrow(),
+                    subquery.kind().isNegated(),
+                    query);
         } else if (subquery.kind() == Subquery.Kind.EXISTS) {
             planned = planner.planExists(outer, query.node());
         } else {

@@ -60,6 +60,8 @@ final class DomainBuilder {
             }
             // A superset would expose the rows that a view hides to the sub-query.
             case BarrierNode _ -> node;
+            // Its input is no superset, since it may have no rows.
+            case AggregateNode aggregate when aggregate.keys().isEmpty() -> node;
             case SingleInputNode single when providesColumns(single.input(), ids) -> findSource(single.input(), ids);
             case ComputeNode compute -> {
                 List<Assignment> assignments = compute.assignments().stream()

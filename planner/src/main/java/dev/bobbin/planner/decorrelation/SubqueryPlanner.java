@@ -31,9 +31,11 @@ import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UniqueKeys;
 import dev.bobbin.planner.rewrite.ColumnPruner;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces a sub-query expression by a join that adds columns to the outer node, and keeps each of its rows once. */
@@ -90,18 +92,25 @@ public final class SubqueryPlanner {
         return planMark(outer, correlated ? query : new SortLimitNode(query, List.of(), 0, 1), List.of(), null);
     }
 
-    /** Plans {@code value comparison ANY (subquery)}. */
-    public Planned planAny(LogicalNode outer, Expression value, Comparison comparison, LogicalRelation subquery) {
+    /** Plans whether {@code value comparison row}, or its negation if {@code negated}, holds for any row of {@code subquery}. */
+    public Planned planAny(
+            LogicalNode outer, Expression value, Comparison comparison, boolean negated, LogicalRelation subquery) {
         ComputeBuilder compute = new ComputeBuilder(allocator, outer);
         ColumnReference operand = compute.add(value);
         LogicalRelation pruned = ColumnPruner.prune(subquery);
-        if ((ExpressionProperties.isNested(operand.type())
-                        && !(comparison == Comparison.EQUAL && isFlatRow(operand.type())))
-                || (comparison != Comparison.EQUAL && !Types.isOrderable(operand.type()))) {
-            return planAnyByExists(compute.build(), operand, comparison, BarrierNode.evaluateOnce(pruned));
+        boolean isEquality = comparison == Comparison.EQUAL && !negated;
+        UnaryOperator<Expression> test = row -> {
+            Expression compared = Calls.compare(comparison.getOperator(), operand, row);
+            return negated ? Calls.not(compared) : compared;
+        };
+        if ((ExpressionProperties.isNested(operand.type()) && !(isEquality && isFlatRow(operand.type())))
+                || (!isEquality && !Types.isOrderable(operand.type()))) {
+            return planAnyByExists(compute.build(), operand, test, BarrierNode.evaluateOnce(pruned));
         }
-        if (comparison != Comparison.EQUAL) {
-            return planAnyByBounds(compute.build(), operand, comparison, pruned);
+        if (!isEquality) {
+            boolean holdsForNan =
+                    Types.isFloatingPoint(operand.type()) && negated != (comparison == Comparison.NOT_EQUAL);
+            return planAnyByBounds(compute.build(), operand, test, holdsForNan, pruned);
         }
         Equality equality = new Equality(operand, pruned.columns().getFirst(), false);
         return planMark(compute.build(), pruned.node(), List.of(), equality);
@@ -112,25 +121,25 @@ public final class SubqueryPlanner {
      * arguments. The two sides are tested apart, so that only rows with a null are compared with all others.
      */
     private Planned planAnyByExists(
-            LogicalNode outer, Expression operand, Comparison comparison, LogicalRelation subquery) {
-        Function<LogicalRelation, Expression> test = query ->
-                Calls.compare(comparison.getOperator(), operand, query.columns().getFirst());
+            LogicalNode outer, Expression operand, UnaryOperator<Expression> rowTest, LogicalRelation subquery) {
+        Function<LogicalRelation, Expression> test =
+                query -> rowTest.apply(query.columns().getFirst());
         LogicalRelation first = LogicalNodes.copy(subquery, allocator);
         LogicalRelation second = LogicalNodes.copy(subquery, allocator);
         Planned anyTrue = planMark(outer, subquery.node(), List.of(test.apply(subquery)), null);
         Planned nullInSubquery = planMark(
                 anyTrue.node(),
                 first.node(),
-                List.of(containsNull(first.columns().getFirst()), Calls.isNull(test.apply(first))),
+                List.of(mayContainNull(first.columns().getFirst()), Calls.isNull(test.apply(first))),
                 null);
-        Expression complete = Calls.not(containsNull(second.columns().getFirst()));
+        Expression complete = Calls.not(mayContainNull(second.columns().getFirst()));
         // As a hash key, the equality lets an operand without nulls skip all rows.
         Planned nullInOperand = planMark(
                 nullInSubquery.node(),
                 second.node(),
                 List.of(
                         complete,
-                        Calls.compare(Operators.EQUAL, containsNull(operand), complete),
+                        Calls.compare(Operators.EQUAL, mayContainNull(operand), complete),
                         Calls.isNull(test.apply(second))),
                 null);
         return new Planned(
@@ -138,22 +147,38 @@ public final class SubqueryPlanner {
                 orUnknown(anyTrue.value(), Calls.or(List.of(nullInSubquery.value(), nullInOperand.value()))));
     }
 
-    private static Expression containsNull(Expression value) {
-        return Calls.isNull(Calls.compare(Operators.EQUAL, value, value));
+    /** A value with a NaN does not equal itself, which hides its nulls. */
+    private static Expression mayContainNull(Expression value) {
+        return Calls.not(Calls.coalesce(Calls.compare(Operators.EQUAL, value, value), Expression.FALSE));
     }
 
+    /** {@code holdsForNan} is whether {@code rowTest} is true for a NaN, which the minimum and the maximum skip. */
     private Planned planAnyByBounds(
-            LogicalNode outer, Expression operand, Comparison comparison, LogicalRelation subquery) {
+            LogicalNode outer,
+            Expression operand,
+            UnaryOperator<Expression> rowTest,
+            boolean holdsForNan,
+            LogicalRelation subquery) {
         ColumnReference column = subquery.columns().getFirst();
         Aggregation minimum = createAggregation(AggregateNames.MIN, column.type(), column);
         Aggregation maximum = createAggregation(AggregateNames.MAX, column.type(), column);
         Aggregation valueCount = createAggregation(AggregateNames.COUNT, SimpleType.BIGINT, column);
         Aggregation rowCount = createAggregation(AggregateNames.COUNT, SimpleType.BIGINT);
-        LogicalNode bounds =
-                new AggregateNode(subquery.node(), List.of(), List.of(minimum, maximum, valueCount, rowCount));
-        Expression test = Calls.or(List.of(
-                Calls.compare(comparison.getOperator(), operand, minimum.output()),
-                Calls.compare(comparison.getOperator(), operand, maximum.output())));
+        List<Aggregation> aggregations = new ArrayList<>(List.of(minimum, maximum, valueCount, rowCount));
+        List<Expression> tests =
+                new ArrayList<>(List.of(rowTest.apply(minimum.output()), rowTest.apply(maximum.output())));
+        ComputeBuilder rows = new ComputeBuilder(allocator, subquery.node());
+        if (holdsForNan) {
+            ColumnReference isNan =
+                    rows.add(new Call("is_nan", List.of(Calls.cast(column, SimpleType.DOUBLE)), SimpleType.BOOLEAN));
+            Aggregation nanCount = createAggregation(AggregateNames.COUNT_IF, SimpleType.BIGINT, isNan);
+            aggregations.add(nanCount);
+            tests.add(Calls.and(
+                    Calls.compare(Operators.GREATER_THAN, nanCount.output(), Calls.bigint(0)),
+                    Calls.not(Calls.isNull(operand))));
+        }
+        LogicalNode bounds = new AggregateNode(rows.build(), List.of(), aggregations);
+        Expression test = Calls.or(tests);
         return new Planned(
                 decorrelator.joinLateral(outer, bounds),
                 Calls.and(

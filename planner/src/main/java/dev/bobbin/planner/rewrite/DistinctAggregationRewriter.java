@@ -17,6 +17,7 @@ import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
+import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.UnionNode;
 import dev.bobbin.planner.logical.ValuesNode;
@@ -100,7 +101,7 @@ public final class DistinctAggregationRewriter {
     }
 
     private boolean isCheapToRepeat(LogicalNode input) {
-        return LogicalNodes.isDeterministic(input)
+        return Reproducibility.canCopy(input)
                 && !LogicalNodes.anyMatch(input, node -> switch (node) {
                     case ScanNode _, ValuesNode _, FilterNode _, ComputeNode _, UnionNode _ -> false;
                     case JoinNode join -> join.getEqualities().isEmpty() || estimator.isPartitioned(join);

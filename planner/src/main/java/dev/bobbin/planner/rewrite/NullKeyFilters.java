@@ -19,6 +19,7 @@ import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
+import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.WindowNode;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ public final class NullKeyFilters {
                 || !((input instanceof FilterNode filter ? filter.input() : input) instanceof ScanNode)
                 || estimator.estimate(input).getNullFraction(key) < MIN_BYPASSED_NULL_FRACTION
                 || (join.kind() != JoinKind.FULL && estimator.estimateUnmatchedFraction(join) > MAX_UNMATCHED_FRACTION)
-                || !LogicalNodes.isDeterministic(join)
+                || !Reproducibility.canCopy(input)
                 || mayReusePartitioning(join, key)) {
             return input;
         }

@@ -15,7 +15,6 @@ import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
-import dev.bobbin.core.type.Types;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
@@ -29,7 +28,6 @@ import dev.bobbin.planner.analyzed.Subquery.Kind;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.analyzer.scope.Scope;
 import dev.bobbin.planner.syntax.SemanticErrors;
-import io.trino.sql.tree.ComparisonPredicate;
 import io.trino.sql.tree.ExistsPredicate;
 import io.trino.sql.tree.MatchPredicate;
 import io.trino.sql.tree.QuantifiedComparisonPredicate;
@@ -149,37 +147,32 @@ final class SubqueryAnalyzer {
     }
 
     static Expression analyzeIn(Expression value, SubqueryExpression node, ExpressionScope scope) {
-        return analyzeComparison(Kind.IN, false, value, node, scope);
+        return analyzeComparison(Kind.IN, value, node, scope);
     }
 
-    /** Lowers {@code x op ALL (query)} to {@code NOT (x negated-op SOME (query))}. */
+    /** Lowers {@code x op ALL (query)} to the negation of "{@code NOT (x op row)} for some row". */
     static Expression analyzeQuantified(Expression value, QuantifiedComparisonPredicate node, ExpressionScope scope) {
         boolean all = node.getQuantifier() == QuantifiedComparisonPredicate.Quantifier.ALL;
-        ComparisonPredicate.Operator operator = all ? node.getOperator().negate() : node.getOperator();
-        Kind kind = switch (operator) {
-            case EQUAL -> Kind.IN;
-            case NOT_EQUAL -> Kind.SOME_NOT_EQUAL;
-            case LESS_THAN -> Kind.SOME_LESS_THAN;
-            case LESS_THAN_OR_EQUAL -> Kind.SOME_LESS_THAN_OR_EQUAL;
-            case GREATER_THAN -> Kind.SOME_GREATER_THAN;
-            case GREATER_THAN_OR_EQUAL -> Kind.SOME_GREATER_THAN_OR_EQUAL;
+        Kind kind = switch (node.getOperator()) {
+            case EQUAL -> all ? Kind.SOME_NOT_EQUAL : Kind.IN;
+            case NOT_EQUAL -> all ? Kind.IN : Kind.SOME_NOT_EQUAL;
+            case LESS_THAN -> all ? Kind.SOME_NOT_LESS_THAN : Kind.SOME_LESS_THAN;
+            case LESS_THAN_OR_EQUAL -> all ? Kind.SOME_NOT_LESS_THAN_OR_EQUAL : Kind.SOME_LESS_THAN_OR_EQUAL;
+            case GREATER_THAN -> all ? Kind.SOME_NOT_GREATER_THAN : Kind.SOME_GREATER_THAN;
+            case GREATER_THAN_OR_EQUAL -> all ? Kind.SOME_NOT_GREATER_THAN_OR_EQUAL : Kind.SOME_GREATER_THAN_OR_EQUAL;
         };
-        Expression some = analyzeComparison(kind, all, value, (SubqueryExpression) node.getSubquery(), scope);
+        Expression some = analyzeComparison(kind, value, (SubqueryExpression) node.getSubquery(), scope);
         return all ? createNot(some) : some;
     }
 
     private static Expression analyzeComparison(
-            Kind kind, boolean negated, Expression value, SubqueryExpression node, ExpressionScope scope) {
+            Kind kind, Expression value, SubqueryExpression node, ExpressionScope scope) {
         return scope.names()
-                .getSubqueryExpression(
-                        node,
-                        List.of(kind, negated, value),
-                        scope.context().getSubqueries(),
-                        () -> createComparison(kind, negated, value, node, scope));
+                .getSubqueryExpression(node, List.of(kind, value), scope.context().getSubqueries(), () -> createComparison(kind, value, node, scope));
     }
 
     private static Expression createComparison(
-            Kind kind, boolean negated, Expression value, SubqueryExpression node, ExpressionScope scope) {
+            Kind kind, Expression value, SubqueryExpression node, ExpressionScope scope) {
         Body body = analyzeBody(node, scope);
         Expression column = getRowValue(body.relation());
         boolean comparesRowWithColumn =
@@ -201,22 +194,7 @@ final class SubqueryAnalyzer {
         }
         Expression left = ExpressionFactory.cast(value, type);
         Expression right = ExpressionFactory.cast(candidate, type);
-        Expression some = createSubquery(kind, body, right, List.of(left), SimpleType.BOOLEAN, scope);
-        if (!negated || !Types.isFloatingPoint(type) || kind == Kind.IN || kind == Kind.SOME_NOT_EQUAL) {
-            return some;
-        }
-        // An ordering with NaN is false, and so is its negated operator, so a pair with a NaN needs a test of its own.
-        Expression leftIsNumber = createNot(createCall(node, "is_nan", left));
-        Expression rightIsNan = createCall(node, "is_nan", right);
-        return ExpressionFactory.createOr(
-                some,
-                createSubquery(
-                        Kind.SOME_LESS_THAN_OR_EQUAL,
-                        body,
-                        rightIsNan,
-                        List.of(leftIsNumber),
-                        SimpleType.BOOLEAN,
-                        scope));
+        return createSubquery(kind, body, right, List.of(left), SimpleType.BOOLEAN, scope);
     }
 
     private static Body analyzeBody(SubqueryExpression node, ExpressionScope scope) {

@@ -37,6 +37,7 @@ import io.trino.sql.tree.Union;
 import io.trino.sql.tree.WithQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Unrolls a recursive WITH query to {@code max_recursion_depth} steps, each of which reads the rows of the step before.
@@ -104,21 +105,26 @@ final class RecursionAnalyzer {
         return PlanBuilder.project(step.node(), ExpressionFactory.castAll(step.getSymbols(), types), context);
     }
 
-    /** Returns a node with columns of {@code types} and no rows. */
+    /**
+     * Returns a node with columns of {@code types} and no rows. Each column repeats the check of the filter. If it were a
+     * constant, a reader's condition on it could be folded to false, which would remove the filter.
+     */
     private AnalyzedNode failIfNotEmpty(AnalyzedNode input, List<Type> types, int maxDepth) {
         ColumnReference count = context.createSymbol(SimpleType.BIGINT);
         AggregateCall call = new AggregateCall(count, "count", List.of(), false, null, List.of());
-        Expression check = ExpressionFactory.createIf(
+        UnaryOperator<Expression> addCheck = value -> ExpressionFactory.createIf(
                 ExpressionFactory.createCall(node, Operators.EQUAL, count, ExpressionFactory.createBigint(0)),
-                Expression.FALSE,
+                value,
                 ExpressionFactory.createFailure(
                         NOT_SUPPORTED,
                         "Recursion depth limit exceeded (%s). Use 'max_recursion_depth' session property to modify the limit."
                                 .formatted(maxDepth),
-                        SimpleType.BOOLEAN));
+                        value.type()));
         return PlanBuilder.project(
-                new Filter(new Aggregate(input, List.of(), List.of(List.of()), List.of(call), List.of()), check),
-                types.stream().map(ExpressionFactory::createNull).toList(),
+                new Filter(
+                        new Aggregate(input, List.of(), List.of(List.of()), List.of(call), List.of()),
+                        addCheck.apply(Expression.FALSE)),
+                types.stream().map(ExpressionFactory::createNull).map(addCheck).toList(),
                 context);
     }
 
