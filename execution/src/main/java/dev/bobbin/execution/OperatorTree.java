@@ -33,6 +33,7 @@ import dev.bobbin.plan.node.Expand;
 import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.Limit;
+import dev.bobbin.plan.node.Materialize;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.RangeSummaries;
@@ -142,7 +143,9 @@ final class OperatorTree {
             case RangeWindow divided -> openRangeWindow(divided, context);
             case Join join -> openJoin(join, inputIndex, demand, context);
             case Union union -> openUnion(union, inputIndex, demand);
-            case BloomTest _ -> throw new IllegalArgumentException("A fragment contains a BloomTest");
+            case BloomTest _, Materialize _ ->
+                throw new IllegalArgumentException(
+                        "A fragment contains a " + node.getClass().getSimpleName());
             case TableWrite write ->
                 TableWriteOperator.open(write, open(write.input(), inputIndex, Demand.ALL_ROWS), context);
         };

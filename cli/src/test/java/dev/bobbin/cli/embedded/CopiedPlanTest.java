@@ -1,6 +1,7 @@
 package dev.bobbin.cli.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.connectors.registry.Catalogs;
@@ -10,6 +11,8 @@ import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.PlanningLimits;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,8 +54,8 @@ class CopiedPlanTest {
     @Test
     void hotKeyIsDividedAfterAnOrderDependentInputIsSaved() {
         String sql = """
-        SELECT count(DISTINCT v) = count(DISTINCT k)
-        FROM (SELECT IF(o_orderkey % 2 = 0, 1, o_custkey) k FROM tpch.sf1.orders)
+        SELECT count(DISTINCT v) = count(DISTINCT k) AND min(o_totalprice + v) > 0
+        FROM (SELECT IF(o_orderkey % 2 = 0, 1, o_custkey) k, o_totalprice FROM tpch.sf1.orders)
         JOIN (SELECT o_orderkey % 2001 k, any_value(o_orderkey) v FROM tpch.sf1.orders GROUP BY 1) USING (k)""";
         LocalQueryRunner.Result result =
                 execute(sql, Map.of("join_distribution_type", "PARTITIONED", "max_task_input_size", "64kB"));
@@ -73,6 +76,14 @@ class CopiedPlanTest {
     }
 
     @Test
+    void levelsOfARollupReadOneResultOfAnOrderDependentAggregate() {
+        String sql =
+                "EXPLAIN SELECT any_value(l_quantity) FROM tpch.sf10.lineitem GROUP BY ROLLUP (l_suppkey, l_partkey)";
+
+        assertThat(execute(sql, Map.of()).rows().toString()).containsPattern("(?s)Materialize 0.*Materialize 0");
+    }
+
+    @Test
     void runtimeFilterDoesNotDropAPartOfAGroup() {
         String sql = """
         SELECT count(ratio) FROM (
@@ -89,6 +100,18 @@ class CopiedPlanTest {
 
         assertThat(execute(sql, Map.of("max_task_input_size", "4kB")).rows())
                 .isEqualTo(execute(sql, Map.of()).rows());
+    }
+
+    @Test
+    void nestedSharedRelationsHaveASizeLimit() {
+        String joins = IntStream.range(0, 25)
+                .mapToObj(index ->
+                        " FULL JOIN depots d%1$d ON EXISTS (SELECT * FROM depots WHERE depot_id = d.depot_id + d%1$d.depot_id)"
+                                .formatted(index))
+                .collect(Collectors.joining());
+
+        assertThatThrownBy(() -> execute("SELECT count(*) FROM depots d" + joins, Map.of()))
+                .hasMessageContaining("exceeds the limit");
     }
 
     private static LocalQueryRunner.Result execute(String sql, Map<String, String> properties) {

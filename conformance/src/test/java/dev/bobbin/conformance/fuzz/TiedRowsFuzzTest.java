@@ -48,7 +48,34 @@ class TiedRowsFuzzTest {
             "SELECT count(id) = 3000 FROM chosen LEFT JOIN facts ON id = v",
             "SELECT count(DISTINCT v) = count(DISTINCT k) FROM facts JOIN chosen USING (k)",
             "SELECT count(DISTINCT v) = count(DISTINCT k) FROM chosen RIGHT JOIN facts USING (k)",
+            """
+            , r(v, note, depth) AS (SELECT v, note, 0 FROM chosen UNION ALL SELECT v, '', depth + 1 FROM r WHERE depth < 1)
+            SELECT count(*) = 6000 AND count(DISTINCT v) = 3000, max(note) FROM r""",
+            """
+            , r(k, v, depth) AS (SELECT k, v, 0 FROM chosen UNION ALL SELECT k, v, depth + 1 FROM r WHERE depth < 1)
+            SELECT count(DISTINCT x.v) = 3000 AND count(DISTINCT y.v) = 3000 FROM r x JOIN r y USING (k, depth)""",
+            """
+            , r(k, v, parent, depth) AS (
+                SELECT k, k, BIGINT '-1', 0 FROM versions WHERE v % 4 = 0
+                UNION ALL SELECT k, chosen.v, r.v, depth + 1 FROM r JOIN chosen USING (k) WHERE depth < 2)
+            SELECT bool_and(previous = parent) FROM (SELECT parent, lag(v) OVER (PARTITION BY k ORDER BY depth) previous FROM r)""",
+            """
+            SELECT count(*) = 24000 AND count(DISTINCT id) = 24000 AND count(v) = 3000, max(note)
+            FROM chosen FULL JOIN facts ON id = v AND NOT EXISTS (SELECT * FROM digits WHERE d = v - id - 1)""",
+            """
+            SELECT count(*) = 24000 AND count(DISTINCT v) = 3000, max(note)
+            FROM facts FULL JOIN chosen ON id = v AND NOT EXISTS (SELECT * FROM digits WHERE d = v - id - 1)""",
+            """
+            SELECT bool_and(n = 12000), max(note) FROM (SELECT any_value(d) d FROM digits GROUP BY d % 2) o, LATERAL (
+                SELECT count(DISTINCT x.v) n, max(c.note) note FROM chosen c FULL JOIN versions x ON c.v = x.v AND x.k > d - 10)""",
             "SELECT bool_and((SELECT count(*) FROM digits WHERE d <= v + 9) = 10), max(note) FROM chosen",
+            """
+            SELECT bool_and(n = 2 * 3000 AND m = 3000), max(note) FROM (SELECT any_value(d) d FROM digits GROUP BY d % 2) o, LATERAL (
+                WITH RECURSIVE r(v, note, depth) AS (
+                    SELECT v + d, note, 0 FROM chosen UNION ALL SELECT v, '', depth + 1 FROM r WHERE depth < 1)
+                SELECT count(*) n, count(DISTINCT v) m, max(note) note FROM r)""",
+            """
+            SELECT bool_and(coalesce(ARRAY[1] IN (SELECT ARRAY[nullif(v % 2, 0)] FROM chosen WHERE k = d), true)) FROM digits""",
             """
             SELECT sum(s) FILTER (WHERE g = 0) = sum(s) FILTER (WHERE g = 3) FROM (
                 SELECT grouping(j, k) g, sum(v) s FROM (SELECT k % 100 j, k, v FROM chosen) GROUP BY ROLLUP (j, k))""",

@@ -16,9 +16,9 @@ public enum Format {
     /** Frames, the handshake, and the way {@link RecordCodec} encodes any record. */
     RPC(3),
     /** Log entries, snapshots, and the messages between coordinators. */
-    LOG(3),
+    LOG(4),
     /** Plans, splits and the other records that log entries and messages carry as bytes. */
-    PLAN(3),
+    PLAN(4),
     WORKER_CONTROL(3),
     SPOOL_CONTROL(3),
     SPOOL_DATA(3),

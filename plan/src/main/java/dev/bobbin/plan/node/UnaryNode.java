@@ -13,6 +13,7 @@ public sealed interface UnaryNode extends PlanNode
                 Expand,
                 Sort,
                 Limit,
+                Materialize,
                 Window,
                 RangeSummaries,
                 RankFilter,

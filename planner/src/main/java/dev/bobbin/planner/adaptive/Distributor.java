@@ -9,6 +9,7 @@ import dev.bobbin.plan.node.Expand;
 import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.Limit;
+import dev.bobbin.plan.node.Materialize;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.RangeSummaries;
@@ -49,6 +50,7 @@ final class Distributor {
     private final StepBuilder step;
     private final RepeatedSubplans repeatedSubplans;
     private final Map<PlanNode, Deferred> deferredRepeats = new HashMap<>();
+    private final Map<Integer, Deferred> materializedById = new HashMap<>();
 
     Distributor(StepBuilder step, PlanNode root) {
         this.step = step;
@@ -57,8 +59,10 @@ final class Distributor {
 
     Distribution distribute(PlanNode node, List<PushedFilter> filters) {
         ThreadControl.yieldIfNeeded();
-        Distribution distribution =
-                repeatedSubplans.contains(node) ? distributeRepeated(node) : distributeNode(node, filters);
+        Distribution distribution = repeatedSubplans
+                .findFirstOccurrence(node)
+                .map(this::distributeRepeated)
+                .orElseGet(() -> distributeNode(node, filters));
         if (distribution instanceof Pipeline pipeline && (filters.isEmpty() || isPlainScan(pipeline.root()))) {
             step.registerSubtree(pipeline, node);
         }
@@ -95,6 +99,20 @@ final class Distributor {
         // No reader may move into the subtree, or the occurrences would no longer be equal.
         Deferred deferred = new Deferred(((Deferred) distribution).remainingNode());
         deferredRepeats.put(node, deferred);
+        return deferred;
+    }
+
+    /** Saves the input for all nodes with the ID of {@code node}. Each step visits all of them, so they stay equal. */
+    private Deferred distributeMaterialize(Materialize node) {
+        Deferred deferred = materializedById.get(node.id());
+        if (deferred == null) {
+            PlanNode remaining = switch (distribute(node.input(), List.of())) {
+                case Pipeline pipeline -> addRepeatedStage(node.input(), pipeline);
+                case Deferred input -> input.remainingNode();
+            };
+            deferred = new Deferred(remaining instanceof ExchangeRead ? remaining : node.withInput(remaining));
+            materializedById.put(node.id(), deferred);
+        }
         return deferred;
     }
 
@@ -144,6 +162,7 @@ final class Distributor {
                         unnest, List.of(), input -> multiplyRows(unnest, input, UNNEST_FACTOR, Integer.MAX_VALUE));
             case BloomTest test ->
                 new ScanDistributor(step).applyTest((Pipeline) distribute(test.input(), List.of()), test);
+            case Materialize shared -> distributeMaterialize(shared);
             case Union union -> new UnionDistributor(this, step, union).distribute(filters);
             case Join join -> new JoinDistributor(this, step, join).distribute(filters);
             case Aggregate aggregate -> new AggregateDistributor(this, step).distribute(aggregate, filters);

@@ -1,19 +1,14 @@
 package dev.bobbin.planner.adaptive;
 
 import dev.bobbin.core.thread.ThreadControl;
-import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.ExchangeRead;
-import dev.bobbin.plan.node.Expand;
 import dev.bobbin.plan.node.Filter;
-import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.LeafNode;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
-import dev.bobbin.plan.node.TableScan;
-import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.node.Window;
 import java.util.BitSet;
 import java.util.List;
@@ -75,23 +70,6 @@ final class PlanTrees {
                         && not.name().equals(Operators.NOT)
                         && not.arguments().getFirst() instanceof Expression.Call test
                         && test.name().equals(Operators.IS_NULL));
-    }
-
-    /** Returns whether running the subtree twice gives the same rows. */
-    static boolean isDeterministic(PlanNode root) {
-        return streamNodes(root).flatMap(PlanTrees::streamExpressions).allMatch(CallProperties::isDeterministic);
-    }
-
-    private static Stream<Expression> streamExpressions(PlanNode node) {
-        return switch (node) {
-            case TableScan scan -> Stream.of(scan.filter());
-            case Filter filter -> Stream.of(filter.predicate());
-            case Join join -> Stream.of(join.filter());
-            case Project project -> project.expressions().stream();
-            case Expand expand -> expand.projections().stream().flatMap(List::stream);
-            case Values values -> values.rows().stream().flatMap(List::stream);
-            default -> Stream.empty();
-        };
     }
 
     static PlanNode selectColumn(PlanNode node, int column) {

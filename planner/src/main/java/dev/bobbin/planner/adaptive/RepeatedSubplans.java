@@ -5,48 +5,46 @@ import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.Limit;
+import dev.bobbin.plan.node.Materialize;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.RangeWindow;
 import dev.bobbin.plan.node.Sort;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Window;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 
 /**
- * Finds the subtrees that occur more than once in a plan and cost more to compute than to save, or are not deterministic.
- * Independent non-deterministic calls differ in their call sites, so equal subtrees are copies that must agree.
+ * Finds the subtrees that occur more than once in a plan and cost more to compute than to save. This only saves work: the
+ * subtrees that must have the same rows are below a {@link Materialize}.
  */
 final class RepeatedSubplans {
     private static final double MAX_JOIN_SELECTIVITY = 0.25;
 
     private final Map<PlanNode, PlanNode> firstOccurrences = new HashMap<>();
-    private final Set<PlanNode> repeated = Collections.newSetFromMap(new IdentityHashMap<>());
-
-    private final boolean deterministic;
+    private final IdentityHashMap<PlanNode, PlanNode> firstOccurrenceByRepeat = new IdentityHashMap<>();
 
     RepeatedSubplans(PlanNode root) {
-        deterministic = PlanTrees.isDeterministic(root);
         visitNode(root);
     }
 
-    boolean contains(PlanNode node) {
-        return repeated.contains(node);
+    /** Returns the first occurrence of {@code node} if it is repeated. Only in that one are the inner repeats known. */
+    Optional<PlanNode> findFirstOccurrence(PlanNode node) {
+        return Optional.ofNullable(firstOccurrenceByRepeat.get(node));
     }
 
     private void visitNode(PlanNode node) {
         ThreadControl.yieldIfNeeded();
-        boolean shareable = isCostly(node) || (!deterministic && !PlanTrees.isDeterministic(node));
-        PlanNode first = shareable ? firstOccurrences.putIfAbsent(node, node) : null;
+        PlanNode first =
+                node instanceof Materialize || isCostly(node) ? firstOccurrences.putIfAbsent(node, node) : null;
         if (first == null) {
             node.getInputs().forEach(this::visitNode);
         } else {
-            repeated.add(first);
-            repeated.add(node);
+            firstOccurrenceByRepeat.put(first, first);
+            firstOccurrenceByRepeat.put(node, first);
         }
     }
 

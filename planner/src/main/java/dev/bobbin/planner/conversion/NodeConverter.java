@@ -1,7 +1,5 @@
 package dev.bobbin.planner.conversion;
 
-import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
@@ -12,7 +10,6 @@ import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.decorrelation.Decorrelator;
 import dev.bobbin.planner.expression.ExpressionSimplifier;
 import dev.bobbin.planner.logical.BarrierNode;
-import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeBuilder;
@@ -23,6 +20,7 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.OrderKey;
+import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UnnestNode;
@@ -31,6 +29,7 @@ import dev.bobbin.planner.rewrite.ColumnPruner;
 import dev.bobbin.planner.rewrite.SetOperationPlanner;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 
@@ -41,6 +40,10 @@ public final class NodeConverter {
     private final Subqueries subqueries;
     private final Decorrelator decorrelator;
     private final CallSites callSites = new CallSites();
+
+    /** The first use of each level of the recursions that are being converted, by identity. */
+    private IdentityHashMap<AnalyzedNode.EvaluatedOnce, LogicalRelation> firstUses = new IdentityHashMap<>();
+
     private boolean hasSecureView;
 
     public NodeConverter(ColumnAllocator allocator, ExpressionSimplifier simplifier, Subqueries subqueries) {
@@ -94,8 +97,10 @@ public final class NodeConverter {
                 yield addProjection(
                         input.node(), outer.extend(project.input().outputs(), input.columns()), project.expressions());
             }
-            case AnalyzedNode.Filter filter ->
-                addFilter(convert(filter.input(), outer, ordered), filter, outer, filter.predicate());
+            case AnalyzedNode.Filter filter -> {
+                LogicalRelation input = convert(filter.input(), outer, ordered);
+                yield addFilter(input, outer.extend(filter.outputs(), input.columns()), filter.predicate());
+            }
             case AnalyzedNode.Join join -> convertJoin(join, outer);
             case AnalyzedNode.LateralJoin join -> convertLateralJoin(join, outer);
             case AnalyzedNode.Aggregate aggregate -> {
@@ -118,10 +123,18 @@ public final class NodeConverter {
                 hasSecureView = true;
                 yield rows.withNode(BarrierNode.protectHiddenRows(rows.node()));
             }
-            case AnalyzedNode.EvaluatedOnce shared ->
-                BarrierNode.evaluateOnce(
-                        callSites.convertWithStableIds(shared, () -> convert(shared.input(), outer, ordered)));
+            case AnalyzedNode.EvaluatedOnce shared -> convertOnce(shared, outer);
         };
+    }
+
+    private LogicalRelation convertOnce(AnalyzedNode.EvaluatedOnce node, SymbolScope outer) {
+        LogicalRelation relation = firstUses.get(node);
+        if (relation != null) {
+            return LogicalNodes.copy(relation, allocator);
+        }
+        relation = Reproducibility.makeCopyable(ColumnPruner.prune(convert(node.input(), outer, false)));
+        firstUses.put(node, relation);
+        return relation;
     }
 
     private InputColumns resolveIn(LogicalRelation input, AnalyzedNode source, SymbolScope outer) {
@@ -138,10 +151,8 @@ public final class NodeConverter {
     }
 
     /** Applies the conjuncts with sub-queries last, so that the domain of a correlation is filtered by the others. */
-    private LogicalRelation addFilter(
-            LogicalRelation input, AnalyzedNode source, SymbolScope outer, Expression predicate) {
-        ExpressionConverter converter =
-                new ExpressionConverter(this, outer.extend(source.outputs(), input.columns()), input.node());
+    private LogicalRelation addFilter(LogicalRelation input, SymbolScope scope, Expression predicate) {
+        ExpressionConverter converter = new ExpressionConverter(this, scope, input.node());
         Expressions.splitConjuncts(predicate).stream()
                 .sorted(Comparator.comparing(Subqueries::containsSubquery))
                 .forEachOrdered(converter::addFilter);
@@ -173,7 +184,8 @@ public final class NodeConverter {
         List<ColumnReference> columns = Columns.concat(left.columns(), right.columns());
         if (join.kind() == AnalyzedNode.JoinKind.INNER) {
             LogicalNode product = new JoinNode(JoinKind.INNER, left.node(), right.node(), List.of());
-            return addFilter(new LogicalRelation(product, columns), join, outer, join.condition());
+            return addFilter(
+                    new LogicalRelation(product, columns), outer.extend(join.outputs(), columns), join.condition());
         }
         ExpressionConverter converter =
                 new ExpressionConverter(this, outer.extend(join.outputs(), columns), left.node(), right.node());
@@ -200,48 +212,26 @@ public final class NodeConverter {
 
     /** Converts an outer join whose condition cannot be evaluated on either side: it filters one side for each row of the other. */
     private LogicalRelation convertJoinByCorrelation(AnalyzedNode.Join join, SymbolScope outer) {
-        if (join.kind() != AnalyzedNode.JoinKind.FULL) {
-            return joinFiltered(JoinKind.LEFT, join.kind() == AnalyzedNode.JoinKind.RIGHT, join, outer);
+        LogicalRelation left = convert(join.left(), outer, false);
+        LogicalRelation right = convert(join.right(), outer, false);
+        List<ColumnReference> columns = Columns.concat(left.columns(), right.columns());
+        SymbolScope scope = outer.extend(join.outputs(), columns);
+        if (join.kind() == AnalyzedNode.JoinKind.FULL) {
+            return new FullJoinPlanner(allocator)
+                    .plan(left, right, rows -> joinFiltered(left.node(), rows, join.condition(), scope));
         }
-        AnalyzedNode.Join shared = new AnalyzedNode.Join(
-                join.kind(),
-                new AnalyzedNode.EvaluatedOnce(join.left()),
-                new AnalyzedNode.EvaluatedOnce(join.right()),
-                join.condition());
-        long firstCallId = callSites.getNextId();
-        LogicalRelation leftJoin = joinFiltered(JoinKind.LEFT, false, shared, outer);
-        // The anti join evaluates the condition again, and must find the same matches.
-        if (callSites.getNextId() != firstCallId) {
-            throw new BobbinException(
-                    StandardErrorCode.NOT_SUPPORTED,
-                    "A FULL JOIN condition that has a sub-query over both sides must be deterministic");
-        }
-        return new SetOperationPlanner(allocator)
-                .planUnion(List.of(leftJoin, joinFiltered(JoinKind.ANTI, true, shared, outer)), true);
+        return new LogicalRelation(
+                join.kind() == AnalyzedNode.JoinKind.RIGHT
+                        ? joinFiltered(right.node(), left, join.condition(), scope)
+                        : joinFiltered(left.node(), right, join.condition(), scope),
+                columns);
     }
 
-    /** Returns the outputs of {@code join}, with nulls for a side that a join of {@code kind} does not return. */
-    private LogicalRelation joinFiltered(JoinKind kind, boolean swapped, AnalyzedNode.Join join, SymbolScope outer) {
-        AnalyzedNode preservedSource = swapped ? join.right() : join.left();
-        LogicalRelation preserved = convert(preservedSource, outer, false);
-        LogicalRelation matches = convert(
-                new AnalyzedNode.Filter(swapped ? join.left() : join.right(), join.condition()),
-                outer.extend(preservedSource.outputs(), preserved.columns()),
-                false);
-        ComputeBuilder joined = new ComputeBuilder(
-                allocator,
-                decorrelator.decorrelate(new JoinNode(
-                        kind, preserved.node(), ColumnPruner.prune(matches).node(), List.of())));
-        List<ColumnReference> matchColumns = kind.hasRightColumns()
-                ? matches.columns()
-                : joined.addAll(matches.columns().stream()
-                        .map(column -> Calls.nullOf(column.type()))
-                        .toList());
-        return new LogicalRelation(
-                joined.build(),
-                swapped
-                        ? Columns.concat(matchColumns, preserved.columns())
-                        : Columns.concat(preserved.columns(), matchColumns));
+    /** Returns the left join of {@code preserved} with the rows of {@code other} that satisfy {@code condition} for each of its rows. */
+    private LogicalNode joinFiltered(
+            LogicalNode preserved, LogicalRelation other, Expression condition, SymbolScope scope) {
+        LogicalRelation matches = ColumnPruner.prune(addFilter(other, scope, condition));
+        return decorrelator.decorrelate(new JoinNode(JoinKind.LEFT, preserved, matches.node(), List.of()));
     }
 
     private LogicalRelation convertLateralJoin(AnalyzedNode.LateralJoin join, SymbolScope outer) {
@@ -291,9 +281,14 @@ public final class NodeConverter {
     }
 
     private LogicalRelation convertSetOperation(AnalyzedNode.SetOperation operation, SymbolScope outer) {
+        // The inputs of a recursion's union are the first uses of its levels. Another use of the recursion gets new
+        // ones.
+        IdentityHashMap<AnalyzedNode.EvaluatedOnce, LogicalRelation> outerUses = firstUses;
+        firstUses = new IdentityHashMap<>(outerUses);
         List<LogicalRelation> inputs = operation.inputs().stream()
                 .map(input -> convert(input, outer, false))
                 .toList();
+        firstUses = outerUses;
         SetOperationPlanner planner = new SetOperationPlanner(allocator);
         boolean all = !operation.distinct();
         return switch (operation.operator()) {

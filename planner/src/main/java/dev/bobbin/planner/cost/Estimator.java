@@ -17,6 +17,7 @@ import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UnionNode;
@@ -116,6 +117,10 @@ public final class Estimator {
     private NodeEstimate computeEstimate(LogicalNode node) {
         return switch (node) {
             case ScanNode scan -> estimateScan(scan);
+            case SharedNode shared -> {
+                NodeEstimate source = estimate(shared.source().getRows().node());
+                yield new NodeEstimate(source.getRowCount(), column -> source.getColumn(shared.getColumn(column)));
+            }
             case ValuesNode values ->
                 addUnknownColumns(values, values.outputs(), values.rows().size());
             case FilterNode filter -> estimateFilter(filter);

@@ -23,6 +23,7 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UnionNode;
@@ -108,7 +109,8 @@ final class CorrelationLifter {
                     case LEFT, SEMI, ANTI, MARK -> liftOneSidedJoin(join);
                 };
             case UnionNode union -> liftUnion(union, correlation);
-            case ScanNode _, ValuesNode _ -> throw new IllegalStateException("A leaf has outer references: " + node);
+            case ScanNode _, SharedNode _, ValuesNode _ ->
+                throw new IllegalStateException("A leaf has outer references: " + node);
         };
     }
 
@@ -262,7 +264,7 @@ final class CorrelationLifter {
                 .toList();
     }
 
-    private static Map<ColumnReference, ColumnReference> zip(List<ColumnReference> keys, List<ColumnReference> values) {
+    static Map<ColumnReference, ColumnReference> zip(List<ColumnReference> keys, List<ColumnReference> values) {
         Map<ColumnReference, ColumnReference> map = new LinkedHashMap<>();
         for (int i = 0; i < keys.size(); i++) {
             map.put(keys.get(i), values.get(i));

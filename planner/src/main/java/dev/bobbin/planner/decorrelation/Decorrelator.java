@@ -11,6 +11,7 @@ import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
+import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.UnnestNode;
 import dev.bobbin.planner.logical.ValuesNode;
 import java.util.List;
@@ -36,6 +37,10 @@ public final class Decorrelator {
         if (!LogicalNodes.getReferencedIds(subquery).intersects(outer.getOutputIds())) {
             return new JoinNode(JoinKind.INNER, outer, subquery, List.of());
         }
+        if (SharedCorrelation.isNeeded(outer, subquery)) {
+            SharedCorrelation shared = new SharedCorrelation(outer, subquery, allocator);
+            return joinLateral(shared.getOuter(), shared.rewrite(subquery));
+        }
         return switch (subquery) {
             case FilterNode filter -> filter.withInput(joinLateral(outer, filter.input()));
             case ComputeNode compute -> compute.withInput(joinLateral(outer, compute.input()));
@@ -47,9 +52,15 @@ public final class Decorrelator {
 
     /** Rewrites a join of any kind but FULL whose right input reads the columns of its left input. */
     public LogicalNode decorrelate(JoinNode join) {
+        if (SharedCorrelation.isNeeded(join.left(), join.right())) {
+            SharedCorrelation shared = new SharedCorrelation(join.left(), join.right(), allocator);
+            return decorrelate(join.withSides(shared.getOuter(), shared.rewrite(join.right())));
+        }
         CorrelationLifter.Lifted lifted = new CorrelationLifter(allocator, this, join.left()).lift(join.right());
         if (!DomainBuilder.canBuild(join.left(), lifted.domain().keySet())) {
-            return new RowwiseDecorrelator(allocator).decorrelate(join);
+            return RowwiseDecorrelator.supports(join.left(), join.right())
+                    ? new RowwiseDecorrelator(allocator).decorrelate(join)
+                    : decorrelate(join.withSides(SharedNode.create(join.left()), join.right()));
         }
         ExactCorrelation exact =
                 new ExactCorrelation(join.left(), lifted.domain().keySet(), allocator);
@@ -65,8 +76,10 @@ public final class Decorrelator {
         CorrelationLifter lifter = new CorrelationLifter(allocator, this, outer);
         CorrelationLifter.Grouped grouped = lifter.group(lifter.lift(aggregate.input()));
         if (!DomainBuilder.canBuild(outer, grouped.lifted().domain().keySet())) {
-            return new RowwiseDecorrelator(allocator)
-                    .decorrelate(new JoinNode(JoinKind.INNER, outer, aggregate, List.of()));
+            return RowwiseDecorrelator.supports(outer, aggregate)
+                    ? new RowwiseDecorrelator(allocator)
+                            .decorrelate(new JoinNode(JoinKind.INNER, outer, aggregate, List.of()))
+                    : joinGlobalAggregate(SharedNode.create(outer), aggregate);
         }
         ExactCorrelation exact =
                 new ExactCorrelation(outer, grouped.lifted().domain().keySet(), allocator);

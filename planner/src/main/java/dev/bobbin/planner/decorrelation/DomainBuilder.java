@@ -15,6 +15,7 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.Reproducibility;
+import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
 import dev.bobbin.planner.rewrite.ColumnPruner;
 import java.util.BitSet;
@@ -37,6 +38,11 @@ final class DomainBuilder {
         }
 
         return Reproducibility.canCopy(ColumnPruner.prune(findSource(outer, ids), ids));
+    }
+
+    /** Returns {@code outer}, with the same outputs, in a form for which {@link #canBuild} holds. */
+    static LogicalNode prepareOuter(LogicalNode outer, Collection<ColumnReference> columns) {
+        return canBuild(outer, columns) ? outer : SharedNode.create(outer);
     }
 
     /** Returns the domain with one new column for each of {@code columns}. */

@@ -2,8 +2,6 @@ package dev.bobbin.planner.decorrelation;
 
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
-import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.plan.expression.Expression;
@@ -30,7 +28,9 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.OrderKey;
+import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UnionNode;
 import dev.bobbin.planner.logical.UnnestNode;
@@ -38,6 +38,7 @@ import dev.bobbin.planner.logical.ValuesNode;
 import dev.bobbin.planner.logical.WindowInvocation;
 import dev.bobbin.planner.logical.WindowNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,17 @@ final class RowwiseDecorrelator {
 
     RowwiseDecorrelator(ColumnAllocator allocator) {
         this.allocator = allocator;
+    }
+
+    /** Returns false if {@code subquery} has a correlated full join that cannot be copied, which {@link #splitFullJoin} would do. */
+    static boolean supports(LogicalNode outer, LogicalNode subquery) {
+        BitSet outerIds = outer.getOutputIds();
+        return !LogicalNodes.anyMatch(
+                subquery,
+                node -> node instanceof JoinNode join
+                        && join.kind() == JoinKind.FULL
+                        && LogicalNodes.getReferencedIds(join).intersects(outerIds)
+                        && !Reproducibility.canCopy(join));
     }
 
     /** Rewrites a join of any kind but FULL whose right input reads the columns of its left input. */
@@ -94,9 +106,9 @@ final class RowwiseDecorrelator {
             case JoinNode join when join.kind() == JoinKind.FULL -> evaluateUnion(outer, splitFullJoin(join));
             case JoinNode join -> joinRight(evaluateNode(outer, join.left()), join);
             case UnionNode union -> evaluateUnion(outer, union);
-            // A view is never correlated, so this is not a security barrier.
-            case BarrierNode barrier -> evaluateNode(outer, barrier.input());
-            case ScanNode _, ValuesNode _ -> throw new IllegalStateException("A leaf has outer references: " + node);
+            case BarrierNode _ -> throw new IllegalStateException("A view has outer references: " + node);
+            case ScanNode _, SharedNode _, ValuesNode _ ->
+                throw new IllegalStateException("A leaf has outer references: " + node);
         };
     }
 
@@ -301,12 +313,6 @@ final class RowwiseDecorrelator {
 
     /** Returns the left join, and the right rows without a match. */
     private UnionNode splitFullJoin(JoinNode join) {
-        // Each branch evaluates the inputs and the condition, and both must find the same matches.
-        if (!LogicalNodes.isDeterministic(join)) {
-            throw new BobbinException(
-                    StandardErrorCode.NOT_SUPPORTED,
-                    "A FULL JOIN in this correlated sub-query must have deterministic inputs and a deterministic condition");
-        }
         LogicalNode matched = new JoinNode(JoinKind.LEFT, join.left(), join.right(), join.conjuncts());
         ComputeBuilder unmatched =
                 new ComputeBuilder(allocator, new JoinNode(JoinKind.ANTI, join.right(), join.left(), join.conjuncts()));

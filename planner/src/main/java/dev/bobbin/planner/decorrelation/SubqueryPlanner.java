@@ -16,7 +16,6 @@ import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.planner.logical.AggregateNames;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Aggregation;
-import dev.bobbin.planner.logical.BarrierNode;
 import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Comparison;
@@ -28,6 +27,7 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UniqueKeys;
 import dev.bobbin.planner.rewrite.ColumnPruner;
@@ -105,7 +105,7 @@ public final class SubqueryPlanner {
         };
         if ((ExpressionProperties.isNested(operand.type()) && !(isEquality && isFlatRow(operand.type())))
                 || (!isEquality && !Types.isOrderable(operand.type()))) {
-            return planAnyByExists(compute.build(), operand, test, BarrierNode.evaluateOnce(pruned));
+            return planAnyByExists(compute.build(), operand, test, Reproducibility.makeCopyable(pruned));
         }
         if (!isEquality) {
             boolean holdsForNan =
@@ -122,6 +122,12 @@ public final class SubqueryPlanner {
      */
     private Planned planAnyByExists(
             LogicalNode outer, Expression operand, UnaryOperator<Expression> rowTest, LogicalRelation subquery) {
+        // All three copies must read the same shared relations.
+        if (SharedCorrelation.isNeeded(outer, subquery.node())) {
+            SharedCorrelation shared = new SharedCorrelation(outer, subquery.node(), allocator);
+            return planAnyByExists(
+                    shared.getOuter(), operand, rowTest, subquery.withNode(shared.rewrite(subquery.node())));
+        }
         Function<LogicalRelation, Expression> test =
                 query -> rowTest.apply(query.columns().getFirst());
         LogicalRelation first = LogicalNodes.copy(subquery, allocator);

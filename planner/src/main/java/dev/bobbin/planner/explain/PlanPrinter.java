@@ -15,6 +15,7 @@ import dev.bobbin.plan.node.Expand;
 import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.Limit;
+import dev.bobbin.plan.node.Materialize;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.RangeSummaries;
@@ -99,6 +100,7 @@ public final class PlanPrinter {
             case Recode recode ->
                 new Description(
                         "Recode %s values of %s".formatted(recode.values().size(), input.get(recode.column())), input);
+            case Materialize shared -> new Description("Materialize " + shared.id(), input);
             case BloomTest _ -> new Description("BloomTest", input);
             case RankFilter filter ->
                 new Description("RankFilter up to " + filter.window().rankLimit(), input);

@@ -7,19 +7,10 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Returns the rows of its input, and restricts what rewrites may move into it. It has no physical operator.
- *
- * @param pinnedColumns columns that stay even if nothing reads them
+ * Returns the rows of its input, which drops rows that the user must not see. Only expressions that cannot fail may move into
+ * it. It has no physical operator.
  */
-public record BarrierNode(LogicalNode input, Kind kind, List<ColumnReference> pinnedColumns)
-        implements SingleInputNode {
-    public enum Kind {
-        /** The input drops rows that the user must not see, so only expressions that cannot fail may enter it. */
-        SECURITY,
-        /** The input is non-deterministic and has copies. Nothing may enter it, so the copies stay equal and run once. */
-        SINGLE_EVALUATION
-    }
-
+public record BarrierNode(LogicalNode input) implements SingleInputNode {
     /**
      * Protects the rows that {@code view} drops. A conjunct that enters the view is rewritten with the definitions of the
      * view's columns, so each definition that can fail gets a barrier below it too.
@@ -33,15 +24,8 @@ public record BarrierNode(LogicalNode input, Kind kind, List<ColumnReference> pi
                         : node));
     }
 
-    /** Returns {@code relation} in a form whose copies all have the same rows. */
-    public static LogicalRelation evaluateOnce(LogicalRelation relation) {
-        return LogicalNodes.isDeterministic(relation.node())
-                ? relation
-                : relation.withNode(new BarrierNode(relation.node(), Kind.SINGLE_EVALUATION, relation.columns()));
-    }
-
     private static LogicalNode addSecurityBarrier(LogicalNode node) {
-        return hasUnprotectedRows(node) ? new BarrierNode(node, Kind.SECURITY, List.of()) : node;
+        return hasUnprotectedRows(node) ? new BarrierNode(node) : node;
     }
 
     private static boolean hasUnprotectedRows(LogicalNode node) {
@@ -54,7 +38,7 @@ public record BarrierNode(LogicalNode input, Kind kind, List<ColumnReference> pi
 
     /** Returns whether {@code conjunct} may be evaluated inside the input. */
     public boolean admits(Expression conjunct) {
-        return kind == Kind.SECURITY && !CallProperties.canFail(conjunct);
+        return !CallProperties.canFail(conjunct);
     }
 
     @Override
@@ -64,16 +48,16 @@ public record BarrierNode(LogicalNode input, Kind kind, List<ColumnReference> pi
 
     @Override
     public List<ColumnReference> getExpressions() {
-        return pinnedColumns;
+        return List.of();
     }
 
     @Override
     public BarrierNode withInput(LogicalNode newInput) {
-        return new BarrierNode(newInput, kind, pinnedColumns);
+        return new BarrierNode(newInput);
     }
 
     @Override
     public BarrierNode renameColumns(UnaryOperator<ColumnReference> mapping) {
-        return new BarrierNode(input, kind, Columns.rename(pinnedColumns, mapping));
+        return this;
     }
 }

@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
  * columns of their inputs where they can, so a node can move without renumbering, and no node exists just to drop
  * columns.
  */
-public sealed interface LogicalNode permits ScanNode, ValuesNode, SingleInputNode, JoinNode, UnionNode {
+public sealed interface LogicalNode permits ScanNode, SharedNode, ValuesNode, SingleInputNode, JoinNode, UnionNode {
     /** Appends the columns that this node returns to {@code target}, in time linear in the size of its subtree. */
     void addOutputsTo(List<ColumnReference> target);
 

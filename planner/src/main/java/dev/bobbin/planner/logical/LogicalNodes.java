@@ -1,5 +1,7 @@
 package dev.bobbin.planner.logical;
 
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -11,6 +13,9 @@ import java.util.function.UnaryOperator;
 
 /** Traversals of logical plans. */
 public final class LogicalNodes {
+    /** Each reader of a shared relation has a copy of its physical plan, so nested ones grow exponentially. */
+    private static final int MAX_NODE_COUNT = 200_000;
+
     private LogicalNodes() {}
 
     public static boolean anyMatch(LogicalNode node, Predicate<LogicalNode> predicate) {
@@ -18,8 +23,19 @@ public final class LogicalNodes {
         return predicate.test(node) || node.getInputs().stream().anyMatch(input -> anyMatch(input, predicate));
     }
 
-    public static int countNodes(LogicalNode node) {
-        return 1 + node.getInputs().stream().mapToInt(LogicalNodes::countNodes).sum();
+    /** Counts the nodes of a shared relation once for each reader. */
+    public static long countNodes(LogicalNode node) {
+        return 1
+                + (node instanceof SharedNode shared ? shared.source().getNodeCount() : 0)
+                + node.getInputs().stream().mapToLong(LogicalNodes::countNodes).sum();
+    }
+
+    public static void checkNodeCount(LogicalNode root) {
+        if (countNodes(root) > MAX_NODE_COUNT) {
+            throw new BobbinException(
+                    StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                    "The plan exceeds the limit of %d operators".formatted(MAX_NODE_COUNT));
+        }
     }
 
     public static LogicalNode rewriteBottomUp(LogicalNode node, UnaryOperator<LogicalNode> rewriter) {

@@ -38,6 +38,10 @@ public final class LogicalPlanChecker {
         node.getExpressions().forEach(expression -> checkReferences(expression, inputIds));
         return switch (node) {
             case ScanNode scan -> defineColumns(scan.outputs(), inputIds);
+            case SharedNode shared -> {
+                checkTypes(shared.columns(), shared.outputs());
+                yield defineColumns(shared.outputs(), inputIds);
+            }
             case ValuesNode values -> {
                 values.rows().forEach(row -> checkTypes(row, values.outputs()));
                 yield defineColumns(values.outputs(), inputIds);

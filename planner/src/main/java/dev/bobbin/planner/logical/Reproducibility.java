@@ -16,6 +16,7 @@ import dev.bobbin.plan.node.Expand;
 import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.Limit;
+import dev.bobbin.plan.node.Materialize;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
 import dev.bobbin.plan.node.RangeSummaries;
@@ -41,18 +42,25 @@ import java.util.List;
 public final class Reproducibility {
     private Reproducibility() {}
 
+    /** Returns {@code relation}, with the same column IDs, in a form whose copies all have the same rows. */
+    public static LogicalRelation makeCopyable(LogicalRelation relation) {
+        return canCopy(relation.node()) ? relation : relation.withNode(SharedNode.create(relation));
+    }
+
     public static boolean canCopy(LogicalNode root) {
         return !LogicalNodes.anyMatch(root, node -> !areDeterministic(node.getExpressions()) || !ignoresRowOrder(node));
     }
 
     public static boolean canCopy(PlanNode root) {
         ThreadControl.yieldIfNeeded();
-        return isReproducible(root) && root.getInputs().stream().allMatch(Reproducibility::canCopy);
+        return root instanceof Materialize
+                || (isReproducible(root) && root.getInputs().stream().allMatch(Reproducibility::canCopy));
     }
 
     private static boolean ignoresRowOrder(LogicalNode node) {
         return switch (node) {
             case ScanNode _,
+                    SharedNode _,
                     ValuesNode _,
                     FilterNode _,
                     ComputeNode _,
@@ -86,7 +94,14 @@ public final class Reproducibility {
         return switch (node) {
             // A shared input that is not saved has passed this test. A runtime filter drops only rows that its join
             // would.
-            case ExchangeRead _, SharedRead _, RuntimeFilter _, BloomTest _, Recode _, Unnest _, Union _ -> true;
+            case ExchangeRead _,
+                    SharedRead _,
+                    RuntimeFilter _,
+                    BloomTest _,
+                    Materialize _,
+                    Recode _,
+                    Unnest _,
+                    Union _ -> true;
             case Limit _, RankFilter _, RangeSummaries _, BloomFilterWords _, TableWrite _ -> false;
             case Sort sort -> sort.limit() == null;
             case TableScan scan -> CallProperties.isDeterministic(scan.filter());

@@ -25,7 +25,7 @@ public final class UniqueKeys {
                 join.kind() != JoinKind.FULL
                         && isUnique(join.left(), ids)
                         && (!join.kind().hasRightColumns() || hasAtMostOneMatch(join));
-            case ScanNode _, UnionNode _, ExpandNode _, UnnestNode _ -> false;
+            case ScanNode _, SharedNode _, UnionNode _, ExpandNode _, UnnestNode _ -> false;
         };
     }
 

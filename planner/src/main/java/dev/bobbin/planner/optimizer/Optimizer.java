@@ -13,6 +13,7 @@ import dev.bobbin.planner.join.JoinReorderer;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalPlanChecker;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.physical.PhysicalTranslator;
@@ -52,30 +53,35 @@ public final class Optimizer {
         LogicalPlanChecker.check(relation, "Conversion");
         Estimator estimator = new Estimator(evaluator);
 
-        LogicalNode node = relation.node();
-        for (Pass pass : listPasses(Columns.getIds(relation.columns()), estimator)) {
-
-            node = pass.rewrite().apply(node);
-            LogicalPlanChecker.check(relation.withNode(node), pass.name());
-        }
-
+        LogicalNode node = SharedRelationOptimizer.optimize(
+                        ColumnPruner.prune(relation), each -> applyPasses(each, estimator))
+                .node();
         PhysicalTranslator translator = new PhysicalTranslator(node, allocator, estimator);
         PlanNode root = translator.translateRoot(relation.withNode(node));
         PlanChecker.check(root, Expressions.getTypes(query.outputs()));
-        LogicalNode optimized = node;
+
         return new OptimizedPlan(
                 root,
                 translator.getTables(),
                 columns -> estimator
-                        .estimate(optimized)
+                        .estimate(node)
                         .countDistinct(
                                 columns.stream().map(relation.columns()::get).toList()));
+    }
+
+    private LogicalRelation applyPasses(LogicalRelation relation, Estimator estimator) {
+        LogicalRelation result = relation;
+        for (Pass pass : listPasses(Columns.getIds(relation.columns()), estimator)) {
+            result = result.withNode(pass.rewrite().apply(result.node()));
+            LogicalPlanChecker.check(result, pass.name());
+        }
+        LogicalNodes.checkNodeCount(result.node());
+        return result;
     }
 
     private List<Pass> listPasses(BitSet outputIds, Estimator estimator) {
         Pass pruning = new Pass("Column pruning", node -> ColumnPruner.prune(node, outputIds));
         return List.of(
-                pruning,
                 new Pass("Outer join simplification", OuterJoinSimplifier::simplify),
                 new Pass("Predicate push-down", new PredicatePushdown(allocator, simplifier, true)::rewrite),
                 pruning,

@@ -12,6 +12,7 @@ import dev.bobbin.plan.node.AggregateCall;
 import dev.bobbin.plan.node.Expand;
 import dev.bobbin.plan.node.Filter;
 import dev.bobbin.plan.node.Limit;
+import dev.bobbin.plan.node.Materialize;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Sort;
 import dev.bobbin.plan.node.TableHandle;
@@ -37,6 +38,8 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.SharedNode;
+import dev.bobbin.planner.logical.SharedRelation;
 import dev.bobbin.planner.logical.SingleInputNode;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UnionNode;
@@ -46,6 +49,7 @@ import dev.bobbin.planner.logical.WindowInvocation;
 import dev.bobbin.planner.logical.WindowNode;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,11 +63,25 @@ public final class PhysicalTranslator {
     private final Estimator estimator;
     private final PartitionHints partitionHints;
     private final JoinTranslator joinTranslator;
-    private final Map<TableHandle, Table> tables = new LinkedHashMap<>();
+    private final ColumnAllocator allocator;
+    private final Map<TableHandle, Table> tables;
+    private final Map<SharedRelation, Materialize> sharedPlans;
     private int barrierDepth;
 
     /** Creates a translator for the plan {@code root}. */
     public PhysicalTranslator(LogicalNode root, ColumnAllocator allocator, Estimator estimator) {
+        this(root, allocator, estimator, new LinkedHashMap<>(), new HashMap<>());
+    }
+
+    private PhysicalTranslator(
+            LogicalNode root,
+            ColumnAllocator allocator,
+            Estimator estimator,
+            Map<TableHandle, Table> tables,
+            Map<SharedRelation, Materialize> sharedPlans) {
+        this.allocator = allocator;
+        this.tables = tables;
+        this.sharedPlans = sharedPlans;
         this.partitionHints = new PartitionHints(root, estimator);
         this.estimator = estimator;
         this.joinTranslator = new JoinTranslator(this, partitionHints, allocator, estimator);
@@ -87,6 +105,7 @@ public final class PhysicalTranslator {
     Translated translate(LogicalNode node, BitSet required) {
         Translated translated = switch (node) {
             case ScanNode scan -> translateScan(scan, List.of(), required, estimator.estimateRowCount(scan));
+            case SharedNode shared -> translateShared(shared);
             case ValuesNode values ->
                 new Translated(new Values(Expressions.getTypes(values.outputs()), values.rows()), values.outputs());
             case FilterNode filter -> translateFilter(filter, required);
@@ -119,6 +138,18 @@ public final class PhysicalTranslator {
 
     private Translated translateInput(SingleInputNode node, BitSet required) {
         return translate(node.input(), Columns.union(required, Columns.getIds(node.getExpressions())));
+    }
+
+    private Translated translateShared(SharedNode shared) {
+        LogicalRelation rows = shared.source().getRows();
+        Materialize plan = sharedPlans.get(shared.source());
+        if (plan == null) {
+            PlanNode input =
+                    new PhysicalTranslator(rows.node(), allocator, estimator, tables, sharedPlans).translate(rows);
+            plan = new Materialize(sharedPlans.size(), input);
+            sharedPlans.put(shared.source(), plan);
+        }
+        return new Translated(plan, rows.columns()).project(shared.outputs(), shared.columns());
     }
 
     private Translated translateScan(ScanNode scan, List<Expression> conjuncts, BitSet required, double rowCount) {

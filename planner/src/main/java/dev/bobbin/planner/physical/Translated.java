@@ -101,7 +101,7 @@ record Translated(PlanNode node, List<ColumnReference> layout) {
 
     /**
      * Returns whether merging the projections evaluates no call more often than before. A non-deterministic projection stays
-     * as it is, so that it remains equal to its copies.
+     * as it is, so that each of its calls has one value for each row.
      */
     private static boolean canInline(Project inner, List<Expression> outer) {
         if (!inner.expressions().stream().allMatch(CallProperties::isDeterministic)

@@ -14,6 +14,7 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UnionNode;
 import dev.bobbin.planner.logical.UniqueKeys;
@@ -51,6 +52,13 @@ public final class ColumnPruner {
                         scan.table(),
                         Columns.selectByIndex(scan.columns(), kept),
                         Columns.selectByIndex(scan.outputs(), kept));
+            }
+            case SharedNode shared -> {
+                List<Integer> kept = getRequiredIndexes(shared.outputs(), required);
+                yield new SharedNode(
+                        shared.source(),
+                        Columns.selectByIndex(shared.columns(), kept),
+                        Columns.selectByIndex(shared.outputs(), kept));
             }
             case ValuesNode values -> {
                 List<Integer> kept = getRequiredIndexes(values.outputs(), required);

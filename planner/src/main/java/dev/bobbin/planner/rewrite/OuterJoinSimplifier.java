@@ -42,8 +42,7 @@ public final class OuterJoinSimplifier {
             }
             case AggregateNode aggregate -> Columns.intersect(rejected, Columns.getIds(aggregate.keys()));
             case WindowNode window -> Columns.intersect(rejected, Columns.getIds(window.partitionKeys()));
-            case ExpandNode _, UnnestNode _ -> rejected;
-            case BarrierNode barrier when barrier.kind() == BarrierNode.Kind.SECURITY -> rejected;
+            case ExpandNode _, UnnestNode _, BarrierNode _ -> rejected;
             default -> new BitSet();
         };
         return node.rewriteInputs(input -> simplify(input, inputRejected));

@@ -24,6 +24,7 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
 import dev.bobbin.planner.logical.SortLimitNode;
 import dev.bobbin.planner.logical.UnionNode;
@@ -78,7 +79,7 @@ public final class PredicatePushdown {
             return ValuesNode.createEmpty(node);
         }
         return switch (node) {
-            case ScanNode _ -> FilterNode.create(node, conjuncts);
+            case ScanNode _, SharedNode _ -> FilterNode.create(node, conjuncts);
             case ValuesNode values -> filterValues(values, conjuncts);
             case FilterNode filter -> {
                 List<Expression> implied = filter.conjuncts().stream()

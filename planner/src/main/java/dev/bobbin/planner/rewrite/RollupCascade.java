@@ -15,6 +15,7 @@ import dev.bobbin.planner.logical.ExpandNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.UnionNode;
 import dev.bobbin.planner.logical.ValuesNode;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import java.util.Optional;
 /**
  * Computes the coarser sets of a large rollup from the next finer one, instead of copying every finest group once for each
  * set. It rewrites the form that {@link GroupingSetPlanner} builds: {@code merge} over {@code expand} over {@code finest}.
- * Both uses of {@code finest} are equal subtrees, which run once.
+ * Both uses of {@code finest} have the same rows.
  *
  * @param emptySetRows the rows that are appended to those of {@code expand}, with its columns
  * @param mergeInputs the columns of {@code expand}, as {@code merge} names them
@@ -72,8 +73,7 @@ public record RollupCascade(
         return Optional.of(new RollupCascade(merge, mergeInputs, emptySetRows, expand, finest))
                 .filter(rollup -> Columns.getIds(mergeInputs).equals(Columns.getIds(merge.getExpressions()))
                         && mergeInputs.size() == merge.getExpressions().size()
-                        && merge.aggregations().stream().allMatch(rollup::mergesFinestResult)
-                        && LogicalNodes.isDeterministic(expand));
+                        && merge.aggregations().stream().allMatch(rollup::mergesFinestResult));
     }
 
     /** Returns whether {@code aggregation} combines one column of {@code finest}, and returns a single value unchanged. */
@@ -101,11 +101,13 @@ public record RollupCascade(
         if (coarseKeys.isEmpty() || coarseKeys.containsAll(finest.keys()) || savedRowCount < MIN_SAVED_ROW_COUNT) {
             return merge;
         }
-        RollupCascade coarse = createCoarseRollup(coarseKeys, coarseSets, allocator);
+        LogicalNode finestRows = Reproducibility.makeCopyable(new LogicalRelation(finest, finest.getOutputs()))
+                .node();
+        RollupCascade coarse = createCoarseRollup(finestRows, coarseKeys, coarseSets, allocator);
         LogicalRelation coarseGroups = LogicalNodes.copy(
                 new LogicalRelation(coarse.splitLevels(levelCount - 1, allocator, estimator), merge.getOutputs()),
                 allocator);
-        ComputeBuilder finestGroups = new ComputeBuilder(allocator, finest);
+        ComputeBuilder finestGroups = new ComputeBuilder(allocator, finestRows);
         List<ColumnReference> finestColumns = finestGroups.addAll(Lists.transform(
                 Columns.concat(
                         merge.keys(),
@@ -128,7 +130,10 @@ public record RollupCascade(
     }
 
     private RollupCascade createCoarseRollup(
-            List<ColumnReference> coarseKeys, List<List<Expression>> coarseSets, ColumnAllocator allocator) {
+            LogicalNode finestRows,
+            List<ColumnReference> coarseKeys,
+            List<List<Expression>> coarseSets,
+            ColumnAllocator allocator) {
         List<Aggregation> aggregations = new ArrayList<>();
         List<List<Expression>> projections =
                 coarseSets.stream().<List<Expression>>map(ArrayList::new).toList();
@@ -139,7 +144,7 @@ public record RollupCascade(
                     new Aggregation(output, aggregation.name(), List.of((ColumnReference) getFinestValue(argument))));
             projections.forEach(projection -> projection.set(mergeInputs.indexOf(argument), output));
         }
-        AggregateNode level = new AggregateNode(finest, coarseKeys, aggregations);
+        AggregateNode level = new AggregateNode(finestRows, coarseKeys, aggregations);
         ExpandNode coarseExpand = new ExpandNode(level, expand.addedColumns(), projections);
         LogicalNode input = merge.input() instanceof UnionNode union
                 ? union.withInputs(List.of(coarseExpand, union.getInputs().getLast()))

@@ -168,7 +168,11 @@ final class SubqueryAnalyzer {
     private static Expression analyzeComparison(
             Kind kind, Expression value, SubqueryExpression node, ExpressionScope scope) {
         return scope.names()
-                .getSubqueryExpression(node, List.of(kind, value), scope.context().getSubqueries(), () -> createComparison(kind, value, node, scope));
+                .getSubqueryExpression(
+                        node,
+                        List.of(kind, value),
+                        scope.context().getSubqueries(),
+                        () -> createComparison(kind, value, node, scope));
     }
 
     private static Expression createComparison(
