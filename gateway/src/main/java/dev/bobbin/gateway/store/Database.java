@@ -2,6 +2,7 @@ package dev.bobbin.gateway.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.HikariPoolMXBean;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.config.NodeConfig;
@@ -14,6 +15,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.FlywayException;
@@ -118,14 +120,22 @@ public final class Database implements AutoCloseable {
             return;
         }
         executeWrite(sql, statement -> {
-            // When the connection returns, the pool rolls back an open transaction and restores auto-commit.
-            statement.getConnection().setAutoCommit(false);
-            for (@Nullable Object[] parameters : parameterLists) {
-                bindParameters(statement, parameters).addBatch();
+            Connection connection = statement.getConnection();
+            try {
+                // The pool restores auto-commit when the connection returns.
+                connection.setAutoCommit(false);
+                for (@Nullable Object[] parameters : parameterLists) {
+                    bindParameters(statement, parameters).addBatch();
+                }
+                int[] rowCounts = statement.executeBatch();
+                connection.commit();
+                return rowCounts;
+            } catch (SQLException e) {
+                // SQLite may have ended the transaction without its driver's knowledge. The pool's rollback would then
+                // fail, and leave the connection with neither auto-commit nor a transaction.
+                pool.evictConnection(connection);
+                throw e;
             }
-            int[] rowCounts = statement.executeBatch();
-            statement.getConnection().commit();
-            return rowCounts;
         });
     }
 
@@ -195,6 +205,10 @@ public final class Database implements AutoCloseable {
                 flyway.migrate();
                 migrated = true;
             }
+        } catch (FlywayException e) {
+            // As in updateAll, a failed transaction leaves its connection in an unknown state.
+            Optional.ofNullable(pool.getHikariPoolMXBean()).ifPresent(HikariPoolMXBean::softEvictConnections);
+            throw e;
         } finally {
             migrationLock.release();
         }

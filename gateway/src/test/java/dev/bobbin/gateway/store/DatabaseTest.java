@@ -105,6 +105,17 @@ class DatabaseTest {
         }
     }
 
+    /** {@code OR ROLLBACK} ends the transaction inside SQLite, as a full disk does. */
+    @Test
+    void commitsBatchesAfterSqliteEndedATransaction() {
+        assertThatThrownBy(() -> database.updateAll(
+                        INSERT.replace("INSERT", "INSERT OR ROLLBACK"),
+                        List.of(new Object[] {"c1", "{}"}, new Object[] {"c1", "{}"})))
+                .isInstanceOf(StoreUnavailableException.class);
+        database.updateAll(INSERT, List.of(new Object[] {"c2", "{}"}, new Object[] {"c3", "{}"}));
+        assertThat(queryLong("SELECT count(*) FROM cluster_definition")).isEqualTo(2);
+    }
+
     @Test
     void readsWhileAnotherGatewayHoldsTheWriteLock() throws SQLException {
         database.update(INSERT, "c1", "{}");
