@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.state;
 
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.core.error.Failure;
@@ -73,6 +74,11 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
         List<AttemptSummary> failedAttempts = stage.getTask(taskId.taskIndex()).getFailedAttempts();
         if (failure.hasCode(StageErrorCode.EXCEEDED_SHARED_MEMORY_LIMIT)) {
             query.onSharedInputOverflow(stage, query.redactFailure(failure), epochMillis, effects);
+        } else if (failure.hasCode(ConnectorErrorCode.FILE_MISSING)) {
+            // A worker that lacks the shared mount sees no file, so one worker's report proves nothing.
+            if (failedAttempts.size() >= Task.MAX_FAILED_ATTEMPTS) {
+                failQuery(query, failure);
+            }
         } else if (!failure.retryable()) {
             failQuery(query, failure);
         } else if (stage.getTask(taskId.taskIndex()).countOutOfMemoryFailures() >= Task.MAX_OUT_OF_MEMORY_FAILURES) {

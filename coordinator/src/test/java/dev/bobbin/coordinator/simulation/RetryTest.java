@@ -189,6 +189,21 @@ class RetryTest {
     }
 
     @Test
+    void missingFileFailsTheQueryOnlyIfOtherWorkersMissItToo() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.workers.getFirst().isUnmounted = true;
+        SimulatedClient retried = cluster.submit(QuerySpec.createChain(1, 40, 100));
+        cluster.runUntilDone(retried);
+        cluster.workers.forEach(worker -> worker.isUnmounted = true);
+        SimulatedClient failed = cluster.submit(QuerySpec.createChain(1, 1, 100));
+        cluster.runUntilDone(failed);
+
+        assertThat(retried.failure).isNull();
+        assertThat(retried.status.statistics().failedAttemptCount()).isPositive();
+        assertThat(failed.failure.name()).isEqualTo("FILE_MISSING");
+    }
+
+    @Test
     void brokenWorkerIsQuarantined() {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         SimulatedWorker broken = cluster.workers.getFirst();

@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.simulation;
 
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.simulation.SimulatedSpoolNode.StoredObject;
@@ -97,6 +98,9 @@ final class SimulatedWorker extends SimulatedProcess {
 
     /** Whether every attempt fails at once, as on a machine with a broken disk. */
     boolean broken;
+
+    /** Whether the worker sees none of the tables' files. */
+    boolean isUnmounted;
 
     /** Whether attempts report no progress, as when a read hangs. */
     boolean stalled;
@@ -406,6 +410,9 @@ final class SimulatedWorker extends SimulatedProcess {
                                         .count()
                                 > 1)) {
             return new AttemptFailed(attemptId, OUT_OF_MEMORY, null, createStatistics(attempt.durationMillis));
+        }
+        if (isUnmounted) {
+            return createFailure(attemptId, ConnectorErrorCode.FILE_MISSING, null, attempt.durationMillis);
         }
         boolean fails = broken
                 || (taskIndex == 0 && stage.behavior() == Behavior.ALWAYS_FAILING)
