@@ -13,6 +13,7 @@ import dev.bobbin.cli.local.GatewaySupervisor;
 import dev.bobbin.cli.local.RestartCommand;
 import dev.bobbin.cli.local.StatusCommand;
 import dev.bobbin.cli.local.UpCommand;
+import dev.bobbin.cli.node.BackUpCatalogCommand;
 import dev.bobbin.cli.node.ConfigurationReferenceCommand;
 import dev.bobbin.cli.node.NodeCommand;
 import dev.bobbin.cli.node.RecoverCoordinatorCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Option;
             GenerateConfigCommand.class,
             ConfigurationReferenceCommand.class,
             RecoverCoordinatorCommand.class,
+            BackUpCatalogCommand.class,
             GatewaySupervisor.class
         })
 public final class Main {

@@ -6,6 +6,7 @@ import dev.bobbin.connectors.generator.FreightGenerator;
 import dev.bobbin.connectors.generator.GeneratorCatalog;
 import dev.bobbin.connectors.generator.TpcdsGenerator;
 import dev.bobbin.connectors.generator.TpchGenerator;
+import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
@@ -25,6 +26,10 @@ public final class CatalogLoader {
 
     /** @throws ConfigurationException if a {@code catalog.} key is unknown, missing or invalid */
     public static Catalogs load(Configuration configuration) {
+        return load(configuration, MountChecks.NONE);
+    }
+
+    public static Catalogs load(Configuration configuration, MountChecks mountChecks) {
         Map<String, Catalog> catalogs = new TreeMap<>();
         catalogs.put("tpcds", new GeneratorCatalog("tpcds", TpcdsGenerator::createAll));
         catalogs.put("tpch", new GeneratorCatalog("tpch", TpchGenerator::createAll));
@@ -41,9 +46,23 @@ public final class CatalogLoader {
                                         .name(),
                                 name));
             }
-            catalogs.put(name, new CatalogSettings(name, configuration).createCatalog(footers));
+            catalogs.put(name, new CatalogSettings(name, configuration, mountChecks).createCatalog(footers));
         }
         return Catalogs.of(catalogs);
+    }
+
+    /** The backup refuses a catalog that does not exist yet, which is how an empty mount point looks. */
+    public static CatalogBackup createBackup(Configuration configuration, String name) {
+        if (!findCatalogNames(configuration).contains(name)) {
+            throw new ConfigurationException("The configuration has no catalog '%s'".formatted(name));
+        }
+        MountChecks existenceChecks = (_, path, identityReader) -> () -> {
+            if (identityReader.get().isEmpty()) {
+                throw new ConfigurationException(
+                        "Catalog '%s' does not exist at %s; check that it is mounted".formatted(name, path));
+            }
+        };
+        return new CatalogSettings(name, configuration, existenceChecks).createBackup();
     }
 
     private static SortedSet<String> findCatalogNames(Configuration configuration) {

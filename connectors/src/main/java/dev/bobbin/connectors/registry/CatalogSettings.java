@@ -6,12 +6,14 @@ import dev.bobbin.connectors.ConnectorsConfig;
 import dev.bobbin.connectors.files.FilesCatalog;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
+import dev.bobbin.connectors.iceberg.metastore.Warehouse;
 import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.OutageRetry;
@@ -20,8 +22,6 @@ import dev.bobbin.connectors.storage.S3Storage;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
-import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.error.StandardErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,16 +30,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Creates one configured catalog from its keys. */
-record CatalogSettings(String name, Configuration configuration) {
+record CatalogSettings(String name, Configuration configuration, MountChecks mountChecks) {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final String SQLITE_PREFIX = "jdbc:sqlite:";
+    private static final List<ConfigKey<String>> JDBC_SECRET_KEYS =
+            List.of(ConnectorsConfig.CATALOG_URI, ConnectorsConfig.JDBC_PASSWORD);
 
     Catalog createCatalog(FooterCache footers) {
-        FileStorage storage = new RoutingStorage(new S3Storage(new S3Storage.Settings(
-                getValue(ConnectorsConfig.S3_REGION),
-                findValue(ConnectorsConfig.S3_ENDPOINT).orElse(null),
-                getValue(ConnectorsConfig.OUTAGE_TIMEOUT))));
+        FileStorage storage = createStorage();
         return switch (getValue(ConnectorsConfig.TYPE)) {
             case "files" -> new FilesCatalog(name, storage, getRoot(), footers);
             case "iceberg" -> createDirectoryCatalog(storage, footers);
@@ -47,6 +48,37 @@ record CatalogSettings(String name, Configuration configuration) {
             case "iceberg-rest" -> createRestCatalog(storage, footers);
             default -> throw createError(ConnectorsConfig.TYPE, "files, iceberg, iceberg-jdbc or iceberg-rest");
         };
+    }
+
+    CatalogBackup createBackup() {
+        return switch (getValue(ConnectorsConfig.TYPE)) {
+            case "iceberg" ->
+                new CatalogBackup(
+                        createDirectoryStore(),
+                        createStorage(),
+                        createWarehouse(getRoot(), true),
+                        createCalls(List.of()));
+            case "iceberg-jdbc" -> {
+                CatalogCalls calls = createCalls(JDBC_SECRET_KEYS);
+                yield new CatalogBackup(
+                        calls.call("connect", createJdbcConnector()),
+                        createStorage(),
+                        createWarehouse(findRoot(), false),
+                        calls);
+            }
+            default -> throw createError(ConnectorsConfig.TYPE, "iceberg or iceberg-jdbc for a backup");
+        };
+    }
+
+    private FileStorage createStorage() {
+        return new RoutingStorage(new S3Storage(new S3Storage.Settings(
+                getValue(ConnectorsConfig.S3_REGION),
+                findValue(ConnectorsConfig.S3_ENDPOINT).orElse(null),
+                getValue(ConnectorsConfig.OUTAGE_TIMEOUT))));
+    }
+
+    private @Nullable String findRoot() {
+        return findValue(ConnectorsConfig.LOCATION).map(_ -> getRoot()).orElse(null);
     }
 
     private String getRoot() {
@@ -62,24 +94,37 @@ record CatalogSettings(String name, Configuration configuration) {
         return root.toString();
     }
 
-    private Catalog createDirectoryCatalog(FileStorage storage, FooterCache footers) {
+    private PointerStore createDirectoryStore() {
         String warehouse = getRoot();
         if (S3Storage.isS3Location(warehouse)) {
             throw createError(
                     ConnectorsConfig.LOCATION,
                     "a directory; tables on S3 need a catalog of type iceberg-jdbc or iceberg-rest");
         }
-        PointerStore store = new DirectoryPointerStore(Path.of(warehouse));
-        return new WritableIcebergCatalog(
-                createCalls(List.of()),
-                () -> new PointerMetastore(store, new StorageFileIo(storage), () -> warehouse),
-                storage,
-                footers);
+        Path path = Path.of(warehouse);
+        return new DirectoryPointerStore(
+                path, mountChecks.createCheck(name, path, () -> DirectoryPointerStore.findIdentity(path)));
     }
 
-    private Catalog createJdbcCatalog(FileStorage storage, FooterCache footers) {
+    private Catalog createDirectoryCatalog(FileStorage storage, FooterCache footers) {
+        String warehouse = getRoot();
+        PointerStore store = createDirectoryStore();
+        return new WritableIcebergCatalog(
+                createCalls(List.of()),
+                () -> new PointerMetastore(store, new StorageFileIo(storage), createWarehouse(warehouse, true)),
+                storage,
+                footers,
+                warehouse);
+    }
+
+    private Warehouse createWarehouse(@Nullable String root, boolean holdsAllTables) {
+        return new Warehouse(
+                ConnectorsConfig.forCatalog(ConnectorsConfig.LOCATION, name).name(), root, holdsAllTables);
+    }
+
+    private Supplier<PointerStore> createJdbcConnector() {
         String uri = getValue(ConnectorsConfig.CATALOG_URI);
-        if (!uri.startsWith("jdbc:postgresql:") && !uri.startsWith("jdbc:sqlite:")) {
+        if (!uri.startsWith("jdbc:postgresql:") && !uri.startsWith(SQLITE_PREFIX)) {
             throw createError(ConnectorsConfig.CATALOG_URI, "a JDBC URL of PostgreSQL or SQLite");
         }
         // Each driver ignores the other's properties. Below EXTRA, a power loss can bring back SQLite's journal and
@@ -94,20 +139,30 @@ record CatalogSettings(String name, Configuration configuration) {
         findValue(ConnectorsConfig.JDBC_USER).ifPresent(user -> properties.put("jdbc.user", user));
         findValue(ConnectorsConfig.JDBC_PASSWORD).ifPresent(password -> properties.put("jdbc.password", password));
         String registeredName = findValue(ConnectorsConfig.JDBC_CATALOG_NAME).orElse(name);
-        Optional<String> warehouse = findValue(ConnectorsConfig.LOCATION).map(_ -> getRoot());
-        Supplier<String> requiredWarehouse = () -> warehouse.orElseThrow(() -> new BobbinException(
-                StandardErrorCode.NOT_SUPPORTED,
-                "New tables and views need a directory: set "
-                        + ConnectorsConfig.forCatalog(ConnectorsConfig.LOCATION, name)
-                                .name()));
+        Runnable mountCheck = uri.startsWith(SQLITE_PREFIX) ? createSqliteCheck(uri) : () -> {};
+        return () -> {
+            mountCheck.run();
+            return new JdbcPointerStore(registeredName, uri, properties);
+        };
+    }
+
+    private Catalog createJdbcCatalog(FileStorage storage, FooterCache footers) {
+        Supplier<PointerStore> connector = createJdbcConnector();
+        String warehouse = findRoot();
         return new WritableIcebergCatalog(
-                createCalls(List.of(ConnectorsConfig.CATALOG_URI, ConnectorsConfig.JDBC_PASSWORD)),
+                createCalls(JDBC_SECRET_KEYS),
                 () -> new PointerMetastore(
-                        new JdbcPointerStore(registeredName, uri, properties),
-                        new StorageFileIo(storage),
-                        requiredWarehouse),
+                        connector.get(), new StorageFileIo(storage), createWarehouse(warehouse, false)),
                 storage,
-                footers);
+                footers,
+                warehouse);
+    }
+
+    /** The driver creates a missing database file. */
+    private Runnable createSqliteCheck(String uri) {
+        Path file = Path.of(uri.substring(SQLITE_PREFIX.length()).replaceAll("^file:|\\?.*", ""));
+        return mountChecks.createCheck(
+                name, file, () -> file.toFile().length() > 0 ? Optional.of("sqlite") : Optional.empty());
     }
 
     private Catalog createRestCatalog(FileStorage storage, FooterCache footers) {
@@ -132,7 +187,8 @@ record CatalogSettings(String name, Configuration configuration) {
                 createCalls(List.of(ConnectorsConfig.REST_TOKEN)),
                 () -> new RestMetastore(name, properties, new StorageFileIo(storage), storage),
                 storage,
-                footers);
+                footers,
+                null);
     }
 
     private CatalogCalls createCalls(List<ConfigKey<String>> secretKeys) {

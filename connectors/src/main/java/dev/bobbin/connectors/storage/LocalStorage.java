@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,7 @@ public final class LocalStorage implements FileStorage {
     /** Beyond this much of a range, the kernel's own read-ahead takes over. */
     private static final long MAX_PREFETCH_BYTES = 4 << 20;
 
-    static final String SCHEME = "file:";
+    private static final String SCHEME = "file:";
 
     /** The JDK reads through a per-thread native buffer of the read's size. Small reads keep it in the cache. */
     private static final int MAX_READ_BYTES = 256 * 1024;
@@ -205,6 +206,15 @@ public final class LocalStorage implements FileStorage {
         try (FileChannel entries = FileChannel.open(directory)) {
             entries.force(true);
         }
+    }
+
+    /** Returns the path of {@code location}, or nothing if it is not in the local file system. */
+    public static Optional<Path> findPath(String location) {
+        return isLocalLocation(location) ? Optional.of(toPath(location)) : Optional.empty();
+    }
+
+    static boolean isLocalLocation(String location) {
+        return location.startsWith("/") || location.startsWith(SCHEME + "/");
     }
 
     /** Table formats put a scheme before a path without escaping the path, so this is not a URI. */

@@ -64,7 +64,7 @@ public final class RoutingStorage implements FileStorage {
     }
 
     private FileStorage getStorage(String location) {
-        if (location.startsWith("/") || location.startsWith(LocalStorage.SCHEME + "/")) {
+        if (LocalStorage.isLocalLocation(location)) {
             return local;
         }
         if (S3Storage.isS3Location(location)) {

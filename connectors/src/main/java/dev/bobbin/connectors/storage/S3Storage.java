@@ -27,6 +27,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
@@ -92,8 +94,11 @@ public final class S3Storage implements FileStorage {
                 .httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTION_COUNT))
                 .overrideConfiguration(overrides -> overrides
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .addExecutionInterceptor(new ResultBodyCheck())
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
+                                // The XML parser hides the IOException of a response that was cut off.
+                                .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
                                 .circuitBreakerEnabled(false)
                                 .build()));
         URI endpoint = settings.endpoint();
@@ -278,7 +283,7 @@ public final class S3Storage implements FileStorage {
             return client.get()
                     .getObject(request.build(), (response, body) -> {
                         // Not every compatible server honors If-Match.
-                        if (response.contentLength() != range.length()
+                        if (!hasRange(response, range)
                                 || reportsOtherSize(response.contentRange(), file)
                                 || !(file.version().isEmpty() || file.version().equals(response.eTag()))) {
                             body.abort();
@@ -290,6 +295,14 @@ public final class S3Storage implements FileStorage {
         } catch (SdkException e) {
             throw createReadError(file, e);
         }
+    }
+
+    /** A chunked response has no length. */
+    private static boolean hasRange(GetObjectResponse response, InputFile.Range range) {
+        return response.contentLength() == null
+                ? Strings.nullToEmpty(response.contentRange())
+                        .startsWith("bytes %d-%d/".formatted(range.offset(), range.getEnd() - 1))
+                : response.contentLength() == range.length();
     }
 
     /** The size is all that identifies a file without a version. */

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -145,6 +146,69 @@ class S3StorageTest {
         try (FileStream stream =
                 new FileStream(connect(server, Duration.ZERO).openFile(new FileEntry("s3://lake/key", 2, "")))) {
             assertThatThrownBy(stream::readAllBytes).hasMessageContaining("does not have the 2 bytes");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void repeatsARequestWhoseSuccessfulResponseHasNoResult() throws IOException {
+        Multiset<String> requests = ConcurrentHashMultiset.create();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.getRequestBody().readAllBytes();
+                    String request = exchange.getRequestMethod() + " "
+                            + exchange.getRequestURI().getQuery().replaceFirst("[=&].*", "");
+                    String result = switch (request) {
+                        case "POST uploads" ->
+                            "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
+                        case "POST uploadId" ->
+                            "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>";
+                        case "POST delete" -> "<DeleteResult/>";
+                        case "GET uploads" -> "<ListMultipartUploadsResult/>";
+                        default -> "";
+                    };
+                    if (request.equals("GET list-type")) {
+                        respond(exchange, 200, "<ListBucketResult><Name>lake</Name></ListBucketResult>");
+                    } else {
+                        respond(exchange, 200, result.isEmpty() || requests.add(request, 1) == 0 ? "" : result);
+                    }
+                });
+        server.start();
+        S3Storage storage = connect(server, Duration.ZERO);
+        try (OutputFile output = storage.createFile("s3://lake/t/data")) {
+            output.write(new byte[S3OutputFile.PART_BYTES + 1], 0, S3OutputFile.PART_BYTES + 1);
+            output.finish();
+            storage.deleteFiles(List.of("s3://lake/t/data"));
+            storage.cleanDirectory("s3://lake/t", Set.of());
+        } finally {
+            server.stop(0);
+        }
+        assertThat(List.of("POST uploads", "POST uploadId", "POST delete", "GET uploads"))
+                .map(requests::count)
+                .containsOnly(2);
+    }
+
+    @Test
+    void repeatsAListingThatIsCutOff() throws IOException {
+        String page = "<ListBucketResult><Name>lake</Name><Contents><Key>t/a</Key></Contents></ListBucketResult>";
+        assertThat(listPages(page.substring(0, 40), page)).containsExactly("s3://lake/t/a");
+    }
+
+    @Test
+    void readsAChunkedResponse() throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        exchange.getResponseHeaders().set("Content-Range", "bytes 0-1/2");
+                        exchange.sendResponseHeaders(206, 0);
+                        exchange.getResponseBody().write("xy".getBytes(UTF_8));
+                    }
+                });
+        server.start();
+        try (FileStream stream =
+                new FileStream(connect(server, Duration.ZERO).openFile(new FileEntry("s3://lake/key", 2, "")))) {
+            assertThat(stream).hasContent("xy");
         } finally {
             server.stop(0);
         }

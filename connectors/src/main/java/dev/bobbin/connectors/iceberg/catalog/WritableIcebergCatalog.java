@@ -74,9 +74,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds statements that change an Iceberg catalog to the queries that read it. */
 public final class WritableIcebergCatalog extends IcebergCatalog implements WritableCatalog {
+    private final WriteVisibility visibility;
+
+    /** @param root the catalog's configured location, if it has one */
     public WritableIcebergCatalog(
-            CatalogCalls calls, Supplier<Metastore> metastore, FileStorage storage, FooterCache footers) {
+            CatalogCalls calls,
+            Supplier<Metastore> metastore,
+            FileStorage storage,
+            FooterCache footers,
+            @Nullable String root) {
         super(calls, metastore, storage, footers);
+        visibility = new WriteVisibility(storage, root);
     }
 
     @Override
@@ -170,6 +178,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
             throw IcebergTypes.createUnsupportedError("writes to columns that have default values");
         }
         TableDefinitions.checkWritable(table);
+        visibility.createMarker(change.directory());
         return new WritePlan(
                 createHandle(key, change.table().name(), change),
                 TableDefinitions.describeColumns(table.schema()),
@@ -390,6 +399,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     @Override
     public TableWriter openWriter(ChangeHandle change, long memoryLimitBytes) {
         FileWrite write = (FileWrite) decodePayload(change).change();
+        visibility.checkMarker(write.directory());
         return write instanceof ChangeRows
                 ? new RowChangeWriter(storage, write.directory(), write.layout(), memoryLimitBytes)
                 : new IcebergWriter(storage, write.directory(), write.layout(), memoryLimitBytes);
@@ -399,6 +409,17 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public CommitResult commit(ChangeHandle change, List<byte[]> files, CommitFence fence) {
         Metastore connected = calls.call("connect", metastore);
         ChangePayload payload = decodePayload(change);
+        // After a fence, an earlier call has checked the files, and may have committed them.
+        if (payload.change() instanceof FileWrite write && !fence.mayHavePassed()) {
+            Optional<BobbinException> error = visibility.findInvisibleFile(decodeFiles(files));
+            if (error.isPresent()) {
+                return new CommitResult.Rejected(
+                        wasDropped(write.table())
+                                ? CatalogChecks.createMissingError(
+                                        "Table", write.table().name())
+                                : error.get());
+            }
+        }
         List<ChangeOutcome> outcomes = new ArrayList<>();
         payload.getSteps(change.idempotencyKey())
                 .forEach((key, step) ->
@@ -410,6 +431,12 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         }
         calls.run("delete the files of " + change, () -> payload.change().deleteFiles(connected, storage));
         return new CommitResult.Committed(outcome.rowCount());
+    }
+
+    /** A drop also deletes the files of the table's running writes. */
+    private boolean wasDropped(TableIdentity table) {
+        return table.uuid() != null
+                && findMetadata(table.name()).filter(table::matches).isEmpty();
     }
 
     @Override

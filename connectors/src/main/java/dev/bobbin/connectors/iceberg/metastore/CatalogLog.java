@@ -6,6 +6,7 @@ import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.storage.OutputFile;
+import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -15,9 +16,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbered files in a directory that the coordinators share. An entry is committed by a hard link to its number, which fails
@@ -41,36 +45,59 @@ final class CatalogLog {
     /** Returns the entries from number {@code start} on. It syncs them first, so that a power loss cannot undo them. */
     List<Entry> readEntries(long start) {
         List<Entry> entries = new ArrayList<>();
-        long minimumCount = Math.max(getEnd(endDirectory), start == 0 ? getEnd(directory) : 0);
-        if (start > 0 && Files.notExists(getPath(start - 1))) {
-            throw createMissingError(start - 1);
-        }
+        long markedCount = getEnd(endDirectory);
+        long listedCount = start == 0 ? getEnd(directory) : 0;
         long number = start;
+        for (Optional<Entry> entry = findEntry(number); entry.isPresent(); entry = findEntry(++number)) {
+            entries.add(entry.get());
+        }
+        if (number < markedCount) {
+            throw createMissingError(number);
+        }
+        if (number < listedCount) {
+            throw LedgerFormat.createError(
+                    describeEntry(number),
+                    "is missing; restore it from a backup. If the log was copied while it was written, delete the entries"
+                            + " with higher numbers instead");
+        }
+        if (!entries.isEmpty()) {
+            syncDirectory(directory);
+        }
+        return entries;
+    }
+
+    Optional<Entry> findEntry(long number) {
         try {
-            for (; !Files.notExists(getPath(number)); number++) {
-                entries.add(LedgerFormat.decode(Files.readString(getPath(number)), Entry.class, describeEntry(number)));
-            }
-            if (number < minimumCount) {
-                throw createMissingError(number);
-            }
-            if (!entries.isEmpty()) {
-                LocalStorage.syncDirectory(directory);
-            }
+            return Files.notExists(getPath(number))
+                    ? Optional.empty()
+                    : Optional.of(
+                            LedgerFormat.decode(Files.readString(getPath(number)), Entry.class, describeEntry(number)));
         } catch (CharacterCodingException e) {
             throw LedgerFormat.createError(describeEntry(number), "is damaged: it is not UTF-8");
         } catch (IOException e) {
             throw FileStorage.createError("read", getPath(number).toString(), e);
         }
-        return entries;
     }
 
-    /** Returns false if {@code number} is taken. */
-    boolean appendEntry(long number, Entry entry) {
+    /** Returns whether the entry before {@code number} is {@code expected}, and throws if that entry is missing. */
+    boolean hasPredecessor(long number, @Nullable Entry expected) {
+        return number == 0
+                || findEntry(number - 1)
+                        .orElseThrow(() -> createMissingError(number - 1))
+                        .equals(expected);
+    }
+
+    /** Returns false if {@code number} is taken, or does not follow {@code predecessor}. */
+    boolean appendEntry(long number, @Nullable Entry predecessor, Entry entry) {
         Path temporary = directory.resolve(UUID.randomUUID() + ".tmp");
         try {
             writeFile(temporary, LedgerFormat.encode(entry).getBytes(UTF_8));
+            // If the directory is replaced after this check, the link fails, because the new one lacks the temporary
+            // file.
+            if (!hasPredecessor(number, predecessor)) {
+                return false;
+            }
             Files.createLink(getPath(number), temporary);
-            LocalStorage.syncDirectory(directory);
         } catch (FileAlreadyExistsException _) {
             return false;
         } catch (IOException e) {
@@ -78,12 +105,48 @@ final class CatalogLog {
         } finally {
             storage.deleteFiles(List.of(temporary.toString()));
         }
-        Path end = endDirectory.resolve(getPath(number).getFileName());
-        writeFile(end, new byte[0]);
+        syncDirectory(directory);
+        recordEnd(number + 1);
+        return true;
+    }
+
+    /** Copies the entries below {@code count}, which end with {@code last}, to the log of another warehouse. */
+    void copyEntries(long count, @Nullable Entry last, Path warehouse) {
+        CatalogLog copy = new CatalogLog(warehouse);
+        var _ = ParallelLoader.loadAll(LongStream.range(0, count).boxed().toList(), number -> {
+            storage.copyFile(getPath(number).toString(), copy.getPath(number).toString());
+            return number;
+        });
+        copy.recordEnd(count);
+        if (!copy.hasPredecessor(count, last)) {
+            throw LedgerFormat.createError(describeEntry(count - 1), "was replaced while it was copied");
+        }
+    }
+
+    /** Raises the end marker to {@code entryCount}, unless it is at least that. */
+    void recordEnd(long entryCount) {
+        if (getEnd(endDirectory) >= entryCount) {
+            return;
+        }
+        Path end = endDirectory.resolve(getPath(entryCount - 1).getFileName());
+        try {
+            writeFile(end, new byte[0]);
+        } catch (BobbinException e) {
+            if (!(e.getCause() instanceof FileAlreadyExistsException) || !Files.exists(end)) {
+                throw e;
+            }
+        }
         storage.deleteFiles(storage.listAllFiles(endDirectory.toString()).keySet().stream()
                 .filter(location -> location.compareTo(end.toString()) < 0)
                 .toList());
-        return true;
+    }
+
+    private static void syncDirectory(Path path) {
+        try {
+            LocalStorage.syncDirectory(path);
+        } catch (IOException e) {
+            throw FileStorage.createError("sync", path.toString(), e);
+        }
     }
 
     String describeEntry(long number) {

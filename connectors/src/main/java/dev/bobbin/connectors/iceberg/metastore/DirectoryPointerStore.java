@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The state that results from replaying a {@link CatalogLog}. */
 public final class DirectoryPointerStore implements PointerStore {
     private final CatalogLog log;
+    private final Runnable mountCheck;
 
     @GuardedBy("this")
     private final Set<String> schemas = new HashSet<>();
@@ -29,8 +30,18 @@ public final class DirectoryPointerStore implements PointerStore {
     @GuardedBy("this")
     private long entryCount;
 
-    public DirectoryPointerStore(Path warehouse) {
+    @GuardedBy("this")
+    private @Nullable Entry lastEntry;
+
+    /** @param mountCheck runs before the log is read from its start, and throws if {@code warehouse} is not the shared one */
+    public DirectoryPointerStore(Path warehouse, Runnable mountCheck) {
         log = new CatalogLog(warehouse);
+        this.mountCheck = mountCheck;
+    }
+
+    /** Returns the random key of the first entry, which identifies the warehouse and all of its backups. */
+    public static Optional<String> findIdentity(Path warehouse) {
+        return new CatalogLog(warehouse).findEntry(0).map(Entry::key);
     }
 
     @Override
@@ -48,6 +59,20 @@ public final class DirectoryPointerStore implements PointerStore {
     }
 
     @Override
+    public synchronized List<Pointer> listAllPointers() {
+        readNewEntries();
+        return List.copyOf(pointers.values());
+    }
+
+    @Override
+    public synchronized Checkpoint createCheckpoint() {
+        List<Pointer> current = listAllPointers();
+        long count = entryCount;
+        Entry last = lastEntry;
+        return new Checkpoint(current, target -> log.copyEntries(count, last, target));
+    }
+
+    @Override
     public synchronized Optional<Pointer> findPointer(QualifiedName name) {
         readNewEntries();
         return Optional.ofNullable(pointers.get(name));
@@ -56,7 +81,12 @@ public final class DirectoryPointerStore implements PointerStore {
     @Override
     public synchronized Optional<ChangeOutcome> findOutcome(String key) {
         readNewEntries();
-        return Optional.ofNullable(outcomes.get(key));
+        ChangeOutcome outcome = outcomes.get(key);
+        if (outcome != null) {
+            // The caller may confirm the change, and its writer may have failed between the entry and the end marker.
+            log.recordEnd(entryCount);
+        }
+        return Optional.ofNullable(outcome);
     }
 
     @Override
@@ -64,7 +94,7 @@ public final class DirectoryPointerStore implements PointerStore {
         Entry entry = new Entry(key, outcome, mutation);
         // Another process may take the number for an entry that concerns another table.
         for (readNewEntries(); isApplicable(entry); readNewEntries()) {
-            if (log.appendEntry(entryCount, entry)) {
+            if (log.appendEntry(entryCount, lastEntry, entry)) {
                 applyEntry(entry);
                 return true;
             }
@@ -95,6 +125,17 @@ public final class DirectoryPointerStore implements PointerStore {
 
     @GuardedBy("this")
     private void readNewEntries() {
+        if (!log.hasPredecessor(entryCount, lastEntry)) {
+            // An older copy of the log was restored, and has grown differently since.
+            schemas.clear();
+            pointers.clear();
+            outcomes.clear();
+            entryCount = 0;
+            lastEntry = null;
+        }
+        if (entryCount == 0) {
+            mountCheck.run();
+        }
         for (Entry entry : log.readEntries(entryCount)) {
             if (!isApplicable(entry)) {
                 throw LedgerFormat.createError(
@@ -120,5 +161,6 @@ public final class DirectoryPointerStore implements PointerStore {
         }
         outcomes.put(entry.key(), entry.outcome());
         entryCount++;
+        lastEntry = entry;
     }
 }

@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,9 +59,13 @@ public final class JdbcPointerStore implements PointerStore {
 
     @Override
     public List<String> listSchemas() {
+        return runAction(this::listSchemas);
+    }
+
+    private List<String> listSchemas(Connection connection) throws SQLException {
         String sql = "SELECT table_namespace FROM iceberg_tables WHERE catalog_name = ?"
                 + " UNION SELECT namespace FROM iceberg_namespace_properties WHERE catalog_name = ?";
-        return queryRows(sql, catalog, catalog).stream()
+        return queryRows(connection, sql, catalog, catalog).stream()
                 .map(row -> row.getFirst().replaceFirst("\\..*", ""))
                 .distinct()
                 .toList();
@@ -69,6 +74,25 @@ public final class JdbcPointerStore implements PointerStore {
     @Override
     public List<Pointer> listPointers(String schema) {
         return queryPointers(BY_SCHEMA, catalog, schema);
+    }
+
+    @Override
+    public List<Pointer> listAllPointers() {
+        return queryPointers(" WHERE catalog_name = ?", catalog);
+    }
+
+    /** A schema without a row exists through its tables, so the two queries need no common transaction. */
+    @Override
+    public Checkpoint createCheckpoint() {
+        List<Pointer> pointers = listAllPointers();
+        JdbcRestoreScript script = new JdbcRestoreScript(
+                catalog,
+                hasViews,
+                pointers,
+                queryRows(
+                        "SELECT namespace, property_key, property_value FROM iceberg_namespace_properties WHERE catalog_name = ?",
+                        catalog));
+        return new Checkpoint(pointers, script::write);
     }
 
     @Override
@@ -109,26 +133,40 @@ public final class JdbcPointerStore implements PointerStore {
     @Override
     public boolean apply(String key, ChangeOutcome outcome, Mutation mutation) {
         createLedger();
+        return runTransaction(connection -> {
+            if (isPostgres) {
+                // The server ends the transaction of a paused coordinator, whose locks would block its successor.
+                executeUpdate(connection, "SET LOCAL idle_in_transaction_session_timeout = '5s'");
+            }
+            String record =
+                    "INSERT INTO bobbin_commits (idempotency_key, outcome) VALUES (?, ?) ON CONFLICT DO NOTHING";
+            return executeUpdate(connection, record, key, LedgerFormat.encode(outcome))
+                    && applyMutation(connection, mutation);
+        });
+    }
+
+    /**
+     * Commits if {@code action} returns true. Any failure closes the connection: SQLite may have ended the transaction without
+     * its driver's knowledge, and would then commit each statement of the next transaction separately.
+     */
+    private boolean runTransaction(ClientPool.Action<Boolean, Connection, SQLException> action) {
         return runAction(connection -> {
-            connection.setAutoCommit(false);
+            boolean isReusable = false;
             try {
-                if (isPostgres) {
-                    // The server ends the transaction of a paused coordinator, whose row locks would block its
-                    // successor.
-                    executeUpdate(connection, "SET LOCAL idle_in_transaction_session_timeout = '5s'");
-                }
-                String record =
-                        "INSERT INTO bobbin_commits (idempotency_key, outcome) VALUES (?, ?) ON CONFLICT DO NOTHING";
-                boolean applied = executeUpdate(connection, record, key, LedgerFormat.encode(outcome))
-                        && applyMutation(connection, mutation);
-                if (applied) {
+                connection.setAutoCommit(false);
+                boolean isApplied = action.run(connection);
+                if (isApplied) {
                     connection.commit();
+                } else {
+                    connection.rollback();
                 }
-                return applied;
-            } finally {
-                // Enabling auto-commit would commit an open transaction.
-                connection.rollback();
                 connection.setAutoCommit(true);
+                isReusable = true;
+                return isApplied;
+            } finally {
+                if (!isReusable) {
+                    connection.close();
+                }
             }
         });
     }
@@ -142,8 +180,9 @@ public final class JdbcPointerStore implements PointerStore {
                                 + " VALUES (?, ?, 'exists', 'true') ON CONFLICT DO NOTHING",
                         catalog,
                         schema);
-            case RemoveSchema(String schema) ->
-                executeUpdate(
+            case RemoveSchema(String schema) -> {
+                lockSchema(connection, schema);
+                yield executeUpdate(
                         connection,
                         "DELETE FROM iceberg_namespace_properties WHERE catalog_name = ? AND namespace = ?"
                                 + " AND NOT EXISTS (SELECT 1 FROM iceberg_tables" + BY_SCHEMA + ")",
@@ -151,8 +190,28 @@ public final class JdbcPointerStore implements PointerStore {
                         schema,
                         catalog,
                         schema);
-            case SwapPointer(Pointer removed, Pointer added) -> swapPointer(connection, removed, added);
+            }
+            case SwapPointer(Pointer removed, Pointer added) ->
+                hasTargetSchema(connection, removed, added) && swapPointer(connection, removed, added);
         };
+    }
+
+    private boolean hasTargetSchema(Connection connection, @Nullable Pointer removed, @Nullable Pointer added)
+            throws SQLException {
+        if (added == null
+                || (removed != null
+                        && removed.name().schema().equals(added.name().schema()))) {
+            return true;
+        }
+        lockSchema(connection, added.name().schema());
+        return listSchemas(connection).contains(added.name().schema());
+    }
+
+    /** Orders a schema's removal and the new names in it until the transaction ends. SQLite has only one writer at a time. */
+    private void lockSchema(Connection connection, String schema) throws SQLException {
+        if (isPostgres) {
+            var _ = queryRows(connection, "SELECT pg_advisory_xact_lock(hashtext(?), hashtext(?))", catalog, schema);
+        }
     }
 
     private boolean swapPointer(Connection connection, @Nullable Pointer removed, @Nullable Pointer added)
@@ -209,20 +268,23 @@ public final class JdbcPointerStore implements PointerStore {
     }
 
     private List<List<String>> queryRows(String sql, String... parameters) {
-        return runAction(connection -> {
-            try (PreparedStatement statement = connection.prepareStatement(sql)) {
-                setParameters(statement, parameters);
-                ResultSet result = statement.executeQuery();
-                List<List<String>> rows = new ArrayList<>();
-                while (result.next()) {
-                    rows.add(new ArrayList<>());
-                    for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-                        rows.getLast().add(result.getString(column));
-                    }
+        return runAction(connection -> queryRows(connection, sql, parameters));
+    }
+
+    private static List<List<String>> queryRows(Connection connection, String sql, String... parameters)
+            throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            setParameters(statement, parameters);
+            ResultSet result = statement.executeQuery();
+            List<List<String>> rows = new ArrayList<>();
+            while (result.next()) {
+                rows.add(new ArrayList<>());
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    rows.getLast().add(result.getString(column));
                 }
-                return rows;
             }
-        });
+            return rows;
+        }
     }
 
     /** Returns whether a row changed. */
@@ -242,7 +304,12 @@ public final class JdbcPointerStore implements PointerStore {
     /** The pool repeats an action on a new connection if the old one broke. The ledger makes that safe. */
     private <T> T runAction(ClientPool.Action<T, Connection, SQLException> action) {
         try {
-            return connections.run(action);
+            return connections.run(connection -> {
+                if (connection.isClosed()) {
+                    throw new SQLTransientConnectionException("The connection was closed after a failed transaction");
+                }
+                return action.run(connection);
+            });
         } catch (SQLException e) {
             throw new UncheckedSQLException(e, "The catalog's database failed");
         } catch (InterruptedException e) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -32,11 +31,10 @@ public final class PointerMetastore implements Metastore {
 
     private final PointerStore store;
     private final FileIO files;
-    private final Supplier<String> warehouse;
+    private final Warehouse warehouse;
     private final Cache<String, TableMetadata> tables = MetadataCaches.create(table -> table);
 
-    /** @param warehouse returns the directory of new tables and views, or throws if there is none */
-    public PointerMetastore(PointerStore store, FileIO files, Supplier<String> warehouse) {
+    public PointerMetastore(PointerStore store, FileIO files, Warehouse warehouse) {
         this.store = store;
         this.files = files;
         this.warehouse = warehouse;
@@ -71,20 +69,28 @@ public final class PointerMetastore implements Metastore {
 
     @Override
     public Optional<ViewMetadata> findView(QualifiedName name) {
-        return findMetadataLocation(name, Kind.VIEW).map(location -> ViewMetadataParser.read(files, location));
+        return findMetadataLocation(name, Kind.VIEW).map(this::readView);
     }
 
     @Override
     public Optional<Pointer> findDamagedPointer(QualifiedName name, Kind kind) {
         return findMetadataLocation(name, kind)
-                .filter(location -> MetadataFiles.readIfValid(() ->
-                                kind == Kind.TABLE ? readTable(location) : ViewMetadataParser.read(files, location))
+                .filter(location -> MetadataFiles.readIfValid(
+                                () -> kind == Kind.TABLE ? readTable(location) : readView(location))
                         .isEmpty())
                 .map(location -> new Pointer(name, kind, location));
     }
 
     private TableMetadata readTable(String location) {
-        return tables.get(location, _ -> MetadataFiles.readMetadata(files, location));
+        return tables.get(location, _ -> {
+            warehouse.checkNotCopied(location, files);
+            return MetadataFiles.readMetadata(files, location);
+        });
+    }
+
+    private ViewMetadata readView(String location) {
+        warehouse.checkNotCopied(location, files);
+        return ViewMetadataParser.read(files, location);
     }
 
     private Optional<String> findMetadataLocation(QualifiedName name, Kind kind) {
@@ -94,13 +100,14 @@ public final class PointerMetastore implements Metastore {
     /** The key makes the directory unique, so a dropped or renamed table never shares it with a later one. */
     @Override
     public String chooseLocation(String key, QualifiedName name, Schema schema) {
+        warehouse.checkMounted(store);
         return "%s/%s/%s-%s"
-                .formatted(warehouse.get(), toDirectoryName(name.schema()), toDirectoryName(name.name()), key);
+                .formatted(warehouse.getRoot(), toDirectoryName(name.schema()), toDirectoryName(name.name()), key);
     }
 
     @Override
     public String getLocationRoot(String chosenLocation) {
-        return warehouse.get();
+        return warehouse.getRoot();
     }
 
     private static String toDirectoryName(String name) {
@@ -115,7 +122,8 @@ public final class PointerMetastore implements Metastore {
                     StandardErrorCode.NOT_SUPPORTED,
                     "This JDBC catalog has schema version V0, which cannot store views");
         }
-        var _ = warehouse.get();
+        var _ = warehouse.getRoot();
+        warehouse.checkMounted(store);
     }
 
     @Override

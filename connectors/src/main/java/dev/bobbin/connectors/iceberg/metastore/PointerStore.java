@@ -1,8 +1,10 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores schema names, the location of each table's and view's current metadata file, and a ledger of outcomes. */
@@ -24,8 +26,17 @@ public interface PointerStore {
     /** Requires that the schema exists and is empty. */
     record RemoveSchema(String schema) implements Mutation {}
 
-    /** Requires that {@code removed} is current, and that the name of {@code added} is then free. Either may be null. */
+    /** Requires that {@code removed} is current, and that the name of {@code added} is then free in an existing schema. Either may be null. */
     record SwapPointer(@Nullable Pointer removed, @Nullable Pointer added) implements Mutation {}
+
+    /**
+     * The state of a store at one moment.
+     *
+     * @param writer stores that state in a directory, in the form from which it is restored
+     */
+    record Checkpoint(List<Pointer> pointers, Consumer<Path> writer) {}
+
+    Checkpoint createCheckpoint();
 
     default boolean supportsViews() {
         return true;
@@ -34,6 +45,9 @@ public interface PointerStore {
     List<String> listSchemas();
 
     List<Pointer> listPointers(String schema);
+
+    /** Returns the pointers of all schemas, nested namespaces included, as of one moment. */
+    List<Pointer> listAllPointers();
 
     Optional<Pointer> findPointer(QualifiedName name);
 

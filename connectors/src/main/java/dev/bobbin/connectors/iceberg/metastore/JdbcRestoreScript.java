@@ -1,0 +1,67 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.storage.LocalStorage;
+import dev.bobbin.connectors.storage.OutputFile;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction for PostgreSQL and SQLite that replaces one catalog's rows, in its own database or in an empty one.
+ *
+ * @param schemaProperties rows of a namespace, a key and a value
+ */
+record JdbcRestoreScript(
+        String catalog, boolean hasViews, List<Pointer> pointers, List<List<String>> schemaProperties) {
+    private static final String FILE_NAME = "catalog-rows.sql";
+
+    void write(Path directory) {
+        StringBuilder script =
+                new StringBuilder("""
+            BEGIN;
+            CREATE TABLE IF NOT EXISTS iceberg_tables (catalog_name VARCHAR(255) NOT NULL, table_namespace VARCHAR(255) NOT NULL,
+              table_name VARCHAR(255) NOT NULL, metadata_location VARCHAR(1000), previous_metadata_location VARCHAR(1000)%2$s,
+              PRIMARY KEY (catalog_name, table_namespace, table_name));
+            CREATE TABLE IF NOT EXISTS iceberg_namespace_properties (catalog_name VARCHAR(255) NOT NULL, namespace VARCHAR(255) NOT NULL,
+              property_key VARCHAR(255), property_value VARCHAR(1000), PRIMARY KEY (catalog_name, namespace, property_key));
+            DELETE FROM iceberg_tables WHERE catalog_name = %1$s;
+            DELETE FROM iceberg_namespace_properties WHERE catalog_name = %1$s;
+            """.formatted(quoteValue(catalog), hasViews ? ", iceberg_type VARCHAR(5)" : ""));
+        for (List<String> row : schemaProperties) {
+            script.append(formatInsert(
+                    "iceberg_namespace_properties", "namespace, property_key, property_value", row.stream()));
+        }
+        for (Pointer pointer : pointers) {
+            script.append(formatInsert(
+                    "iceberg_tables",
+                    "table_namespace, table_name, metadata_location" + (hasViews ? ", iceberg_type" : ""),
+                    Stream.concat(
+                            Stream.of(pointer.name().schema(), pointer.name().name(), pointer.metadataLocation()),
+                            hasViews ? Stream.of(pointer.kind().name()) : Stream.empty())));
+        }
+        byte[] bytes = script.append("COMMIT;\n").toString().getBytes(UTF_8);
+        try (OutputFile file =
+                new LocalStorage().createFile(directory.resolve(FILE_NAME).toString())) {
+            file.write(bytes, 0, bytes.length);
+            file.finish();
+        }
+    }
+
+    private String formatInsert(String table, String columns, Stream<String> values) {
+        return "INSERT INTO %s (catalog_name, %s) VALUES (%s, %s);\n"
+                .formatted(
+                        table,
+                        columns,
+                        quoteValue(catalog),
+                        values.map(JdbcRestoreScript::quoteValue).collect(joining(", ")));
+    }
+
+    private static String quoteValue(@Nullable String value) {
+        return value == null ? "NULL" : "'" + value.replace("'", "''") + "'";
+    }
+}

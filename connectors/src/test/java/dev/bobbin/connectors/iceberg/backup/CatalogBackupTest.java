@@ -1,0 +1,152 @@
+package dev.bobbin.connectors.iceberg.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import dev.bobbin.connectors.TableDefinition;
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore;
+import dev.bobbin.connectors.registry.CatalogLoader;
+import dev.bobbin.connectors.write.SaveMode;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.vector.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@ValueSource(strings = {"iceberg", "iceberg-jdbc"})
+class CatalogBackupTest {
+    private static final TableDefinition DEFINITION =
+            Lakehouse.defineTable(List.of(new Column("id", SimpleType.BIGINT)));
+    private static final String QUOTED_NAME = "it's";
+
+    private final String type;
+    private Path warehouse;
+    private Path target;
+    private Map<String, String> properties;
+    private Lakehouse lake;
+
+    CatalogBackupTest(String type) {
+        this.type = type;
+    }
+
+    @BeforeEach
+    void createTables(@TempDir Path root) throws IOException {
+        warehouse = Files.createDirectory(root.resolve("warehouse"));
+        target = root.resolve("backup");
+        properties = Map.of(
+                "type",
+                type,
+                "location",
+                warehouse.toString(),
+                "uri",
+                "jdbc:sqlite:" + warehouse.resolve("catalog.db"));
+        lake = Lakehouse.connect(properties);
+        lake.createSchema("s");
+        lake.createSchema("empty");
+        for (String table : List.of("t", QUOTED_NAME)) {
+            lake.execute(lake.prepareCreate(table, DEFINITION, SaveMode.FAIL, createRows(1)));
+            lake.execute(lake.prepareInsert(table, createRows(2)));
+        }
+    }
+
+    @Test
+    void restoresTablesWhoseFilesWereDeletedDuringTheBackup() throws Exception {
+        CatalogBackup.Summary summary = copyWhile(
+                () -> {
+                    lake.execute(lake.prepareOptimize("t"));
+                    lake.execute(Write.of(
+                            lake.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1)));
+                },
+                () -> {
+                    lake.execute(lake.prepareCreate("new", DEFINITION, SaveMode.FAIL, lake.readRows("t")));
+                    lake.execute(lake.prepareDrop("t"));
+                    lake.execute(lake.prepareRename("new", "t"));
+                },
+                () -> lake.execute(lake.prepareInsert("t", createRows(3))));
+        Lakehouse restored = restoreBackup();
+
+        assertThat(summary.problems()).isEmpty();
+        assertThat(restored.catalog().listSchemas()).containsExactly("empty", "s");
+        assertThat(restored.readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(1, 2));
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(3);
+        restored.execute(restored.prepareInsert(QUOTED_NAME, createRows(3)));
+        assertThat(restored.readRows(QUOTED_NAME)).containsExactlyInAnyOrderElementsOf(createRows(1, 2, 3));
+    }
+
+    @Test
+    void namesAMissingFileAndCopiesTheOtherTables() throws Exception {
+        Path missing = Lakehouse.listFiles(warehouse, ".parquet").stream()
+                .filter(file -> file.toString().contains("/s/t-"))
+                .findFirst()
+                .orElseThrow();
+        Files.delete(missing);
+
+        assertThat(copyWhile().problems()).containsExactly("s.t: File %s does not exist".formatted(missing));
+        assertThat(restoreBackup().readRows(QUOTED_NAME)).hasSize(2);
+    }
+
+    @Test
+    void refusesAnEmptyMountPoint() throws IOException {
+        PathUtils.deleteDirectory(warehouse);
+        Files.createDirectory(warehouse);
+
+        assertThatThrownBy(this::copyWhile).hasMessageContaining("check that it is mounted");
+        assertThat(warehouse.getParent().toFile().list()).containsExactly("warehouse");
+        assertThat(warehouse).isEmptyDirectory();
+    }
+
+    /** Runs one of {@code jobs} between each read of the catalog and the copy of its files. */
+    private CatalogBackup.Summary copyWhile(Runnable... jobs) throws IOException {
+        CatalogBackup backup = CatalogLoader.createBackup(
+                Configuration.of(properties.entrySet().stream()
+                        .collect(Collectors.toMap(entry -> "catalog.lake." + entry.getKey(), Map.Entry::getValue))),
+                "lake");
+        Queue<Runnable> remainingJobs = new ArrayDeque<>(List.of(jobs));
+        PointerStore store = Reflection.newProxy(PointerStore.class, (_, _, _) -> {
+            PointerStore.Checkpoint checkpoint = backup.store().createCheckpoint();
+            if (!remainingJobs.isEmpty()) {
+                remainingJobs.remove().run();
+            }
+            return checkpoint;
+        });
+        return new CatalogBackup(store, backup.storage(), backup.warehouse(), backup.calls()).copyTo(target);
+    }
+
+    private Lakehouse restoreBackup() throws IOException, SQLException {
+        PathUtils.deleteDirectory(warehouse);
+        Files.move(target, warehouse);
+        if (type.equals("iceberg-jdbc")) {
+            try (Connection connection = DriverManager.getConnection(properties.get("uri"));
+                    Statement statement = connection.createStatement()) {
+                statement.executeUpdate(Files.readString(warehouse.resolve("catalog-rows.sql")));
+            }
+        }
+        return Lakehouse.connect(properties);
+    }
+
+    private static List<List<Value>> createRows(long... ids) {
+        return LongStream.of(ids).mapToObj(id -> List.<Value>of(Value.of(id))).toList();
+    }
+}

@@ -1,0 +1,81 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.RemoveSchema;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JdbcPointerStoreTest {
+    private static final ChangeOutcome OUTCOME = ChangeOutcome.ofRows(1, null);
+    private static final Pointer TABLE = createPointer("s", "t", "/0");
+
+    private String uri;
+    private PointerStore store;
+
+    @BeforeEach
+    void createTable(@TempDir Path directory) {
+        uri = "jdbc:sqlite:" + directory.resolve("catalog.db");
+        store = new JdbcPointerStore("lake", uri, Map.of());
+        assertThat(store.apply("schema", OUTCOME, new AddSchema("s"))).isTrue();
+        assertThat(store.apply("table", OUTCOME, new SwapPointer(null, TABLE))).isTrue();
+    }
+
+    /** {@code RAISE(ROLLBACK)} ends the transaction inside SQLite, as a full disk does. */
+    @Test
+    void aFailedSwapChangesNothingAfterSqliteEndedATransaction() throws SQLException {
+        executeSql("CREATE TRIGGER fault BEFORE INSERT ON bobbin_commits WHEN NEW.idempotency_key = 'faulty'"
+                + " BEGIN SELECT RAISE(ROLLBACK, 'disk is full'); END");
+        assertThatThrownBy(() -> store.apply("faulty", OUTCOME, new AddSchema("other")))
+                .hasStackTraceContaining("SQLITE");
+
+        SwapPointer stale = new SwapPointer(createPointer("s", "t", "/stale"), createPointer("s", "t", "/1"));
+        assertThat(store.apply("stale", OUTCOME, stale)).isFalse();
+        assertThat(store.findOutcome("stale")).isEmpty();
+        assertThat(store.apply("next", OUTCOME, new AddSchema("other"))).isTrue();
+    }
+
+    @Test
+    void aNewNameRequiresItsSchema() {
+        assertThat(store.apply("add", OUTCOME, new AddSchema("dropped"))).isTrue();
+        assertThat(store.apply("remove", OUTCOME, new RemoveSchema("dropped"))).isTrue();
+        Pointer added = createPointer("dropped", "t", "/0");
+
+        assertThat(store.apply("create", OUTCOME, new SwapPointer(null, added))).isFalse();
+        assertThat(store.apply("rename", OUTCOME, new SwapPointer(TABLE, added)))
+                .isFalse();
+        assertThat(store.listAllPointers()).containsExactly(TABLE);
+    }
+
+    @Test
+    void aSchemaThatExistsOnlyThroughItsTablesTakesNewNames() throws SQLException {
+        executeSql("DELETE FROM iceberg_namespace_properties");
+
+        assertThat(store.apply("rename", OUTCOME, new SwapPointer(TABLE, createPointer("s", "u", "/0"))))
+                .isTrue();
+        assertThat(store.apply("create", OUTCOME, new SwapPointer(null, TABLE))).isTrue();
+    }
+
+    private void executeSql(String sql) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(uri);
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    private static Pointer createPointer(String schema, String table, String location) {
+        return new Pointer(new QualifiedName(schema, table), Kind.TABLE, location);
+    }
+}
