@@ -37,6 +37,12 @@ public final class SchemaChange {
         @Override
         public CommitDecision decideUpdate(CommitAttempt attempt) {
             Metastore metastore = attempt.metastore();
+            if (metastore.hasLedger()
+                    && !drops.isEmpty()
+                    && !metastore.listSchemas().contains(schema)) {
+                // Other engines create tables in a JDBC catalog without a row for their schema.
+                return CommitDecision.NO_EFFECT;
+            }
             CatalogChecks.checkSchemaExists(metastore, schema);
             if (!metastore.listTables(schema).isEmpty()
                     || !metastore.listViews(schema).isEmpty()) {

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.metastore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
@@ -13,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -66,6 +68,15 @@ class JdbcPointerStoreTest {
         assertThat(store.apply("rename", OUTCOME, new SwapPointer(TABLE, createPointer("s", "u", "/0"))))
                 .isTrue();
         assertThat(store.apply("create", OUTCOME, new SwapPointer(null, TABLE))).isTrue();
+    }
+
+    @Test
+    void dropsASchemaThatExistsOnlyThroughItsTables() throws SQLException {
+        executeSql("DELETE FROM iceberg_namespace_properties");
+        Lakehouse lake = Lakehouse.connect(Map.of("type", "iceberg-jdbc", "uri", uri));
+
+        lake.execute(Lakehouse.Write.of(lake.catalog().beginDropSchema(Lakehouse.createKey(), "s", List.of("t"))));
+        assertThat(store.listSchemas()).isEmpty();
     }
 
     private void executeSql(String sql) throws SQLException {
