@@ -36,19 +36,6 @@ public interface FileStorage {
     /** Starts a file whose name no other writer uses. */
     OutputFile createFile(String location);
 
-    /** Copies a file to a name that no other writer uses. A failure leaves no file there. */
-    default void copyFile(String source, String target) {
-        try (OutputFile output = createFile(target)) {
-            try (FileStream input = new FileStream(openFile(describeFile(source)))) {
-                byte[] buffer = new byte[Math.clamp(input.available(), 1, 1 << 20)];
-                for (int count; (count = input.read(buffer, 0, buffer.length)) > 0; ) {
-                    output.write(buffer, 0, count);
-                }
-            }
-            output.finish();
-        }
-    }
-
     /** Removes those of the files that exist. */
     void deleteFiles(List<String> locations);
 

@@ -7,15 +7,18 @@ import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
 import dev.bobbin.connectors.storage.FileStorage;
-import dev.bobbin.connectors.storage.LocalStorage;
+import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.io.FileSync;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Copies a catalog as of one moment, without holding up its writers or their deletions. Each round reads the catalog and copies
@@ -45,24 +49,32 @@ public record CatalogBackup(PointerStore store, FileStorage storage, Warehouse w
         Path partial = Files.createDirectory(target.resolveSibling(target.getFileName() + ".partial"));
         try {
             Summary summary = copyCatalog(partial);
+            syncTree(partial);
             Files.move(partial, target);
-            LocalStorage.syncDirectory(target.resolve(".."));
+            FileSync.sync(target.resolve(".."));
             return summary;
         } finally {
             storage.cleanDirectory(partial.toString(), Set.of());
         }
     }
 
-    private Summary copyCatalog(Path directory) {
+    private Summary copyCatalog(Path directory) throws IOException {
         RelationCopier copier = new RelationCopier(storage, warehouse, directory);
         Map<String, RelationCopier.Result> results = new HashMap<>();
         Set<String> earlierProblems = new HashSet<>();
+        Set<QualifiedName> incompleteNames = new HashSet<>();
         for (int round = 0; round < MAX_ROUND_COUNT; round++) {
             Checkpoint checkpoint = calls.call("list its tables", store::createCheckpoint);
             Set<String> problems = new HashSet<>();
-            for (Pointer pointer : checkpoint.pointers()) {
-                problems.addAll(results.computeIfAbsent(pointer.metadataLocation(), _ -> copier.copyRelation(pointer))
-                        .problems());
+            // The files of a table that has lost some in an earlier round are the most likely to be deleted.
+            for (Pointer pointer : checkpoint.pointers().stream()
+                    .sorted(Comparator.comparing(candidate -> !incompleteNames.contains(candidate.name())))
+                    .toList()) {
+                if (problems.addAll(
+                        results.computeIfAbsent(pointer.metadataLocation(), _ -> copier.copyRelation(pointer))
+                                .problems())) {
+                    incompleteNames.add(pointer.name());
+                }
             }
             // No statement deletes a file that the catalog refers to, so a problem from before the checkpoint is
             // damage.
@@ -80,7 +92,8 @@ public record CatalogBackup(PointerStore store, FileStorage storage, Warehouse w
                         .formatted(calls.catalog(), MAX_ROUND_COUNT));
     }
 
-    private Summary finishCopy(Checkpoint checkpoint, Map<String, RelationCopier.Result> results, Path directory) {
+    private Summary finishCopy(Checkpoint checkpoint, Map<String, RelationCopier.Result> results, Path directory)
+            throws IOException {
         Set<Path> files = new HashSet<>();
         Set<String> problems = new TreeSet<>();
         for (Pointer pointer : checkpoint.pointers()) {
@@ -91,12 +104,25 @@ public record CatalogBackup(PointerStore store, FileStorage storage, Warehouse w
         // The files of earlier rounds may hold rows that have been erased since.
         storage.cleanDirectory(
                 directory.toString(), files.stream().map(Path::toString).collect(Collectors.toSet()));
-        checkpoint.writer().accept(directory);
+        checkpoint.writer().accept(Files.createDirectories(directory));
         Path external = directory.resolve(RelationCopier.EXTERNAL_DIRECTORY);
         return new Summary(
                 checkpoint.pointers().size(),
                 files.size(),
                 files.stream().filter(file -> file.startsWith(external)).count(),
                 List.copyOf(problems));
+    }
+
+    private static void syncTree(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            var _ = ParallelLoader.loadAll(paths.toList(), path -> {
+                try {
+                    FileSync.sync(path);
+                    return path;
+                } catch (IOException e) {
+                    throw FileStorage.createError("sync", path.toString(), e);
+                }
+            });
+        }
     }
 }

@@ -9,10 +9,12 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
 import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.storage.FileStream;
 import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -79,10 +81,27 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
                         List.copyOf(sources.entrySet()),
                         source -> Files.exists(source.getKey())
                                 ? Optional.<String>empty()
-                                : findProblem(() -> storage.copyFile(
-                                        source.getValue(), source.getKey().toString())))
+                                : findProblem(() -> copyFile(source.getValue(), source.getKey())))
                 .forEach(problem -> problem.ifPresent(problemSink));
         sources.keySet().stream().filter(Files::exists).forEach(copies::add);
+    }
+
+    /** It does not sync the copy, because a slow round is more likely to miss a file. */
+    private void copyFile(String location, Path copy) {
+        boolean isComplete = false;
+        try {
+            try (FileStream input = new FileStream(storage.openFile(storage.describeFile(location)))) {
+                Files.createDirectories(copy.getParent());
+                Files.copy(input, copy);
+            }
+            isComplete = true;
+        } catch (IOException e) {
+            throw FileStorage.createError("create", copy.toString(), e);
+        } finally {
+            if (!isComplete) {
+                storage.deleteFiles(List.of(copy.toString()));
+            }
+        }
     }
 
     private Path getCopyPath(String location) {

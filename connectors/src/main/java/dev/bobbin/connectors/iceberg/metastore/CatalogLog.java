@@ -6,7 +6,6 @@ import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.storage.OutputFile;
-import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -20,7 +19,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,13 +108,17 @@ final class CatalogLog {
         return true;
     }
 
-    /** Copies the entries below {@code count}, which end with {@code last}, to the log of another warehouse. */
+    /** Copies the entries below {@code count}, which end with {@code last}, to the log of another warehouse. The caller syncs them. */
     void copyEntries(long count, @Nullable Entry last, Path warehouse) {
         CatalogLog copy = new CatalogLog(warehouse);
-        var _ = ParallelLoader.loadAll(LongStream.range(0, count).boxed().toList(), number -> {
-            storage.copyFile(getPath(number).toString(), copy.getPath(number).toString());
-            return number;
-        });
+        try {
+            Files.createDirectory(copy.directory);
+            for (long number = 0; number < count; number++) {
+                Files.copy(getPath(number), copy.getPath(number));
+            }
+        } catch (IOException e) {
+            throw FileStorage.createError("copy", directory.toString(), e);
+        }
         copy.recordEnd(count);
         if (!copy.hasPredecessor(count, last)) {
             throw LedgerFormat.createError(describeEntry(count - 1), "was replaced while it was copied");
