@@ -15,6 +15,8 @@ import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.connectors.storage.FileEntry;
 import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.storage.LocalStorage;
+import dev.bobbin.connectors.storage.MountChecks;
 import dev.bobbin.connectors.text.CsvRecords;
 import dev.bobbin.connectors.text.JsonRecords;
 import dev.bobbin.connectors.text.TextOptions;
@@ -51,6 +53,7 @@ public final class FilesCatalog implements Catalog {
     private final String name;
     private final FileStorage storage;
     private final String root;
+    private final MountChecks mountChecks;
     private final ParquetFormat parquet;
     private final Cache<String, ListedTable> tables = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_FILE_COUNT)
@@ -59,7 +62,8 @@ public final class FilesCatalog implements Catalog {
             .build();
 
     /** @param root an absolute path or a URI, without a trailing slash */
-    public FilesCatalog(String name, FileStorage storage, String root, FooterCache footers) {
+    public FilesCatalog(String name, FileStorage storage, String root, FooterCache footers, MountChecks mountChecks) {
+        this.mountChecks = mountChecks;
         this.name = name;
         this.storage = storage;
         this.root = root;
@@ -68,13 +72,13 @@ public final class FilesCatalog implements Catalog {
 
     @Override
     public List<String> listSchemas() {
-        return listNames(root);
+        return toSqlNames(listSchemaDirectories());
     }
 
     @Override
     public List<String> listTables(String schema) {
         return findSchemaDirectory(schema)
-                .map(directory -> listNames(root + "/" + directory))
+                .map(directory -> toSqlNames(storage.listDirectories(root + "/" + directory)))
                 .orElse(List.of());
     }
 
@@ -181,8 +185,16 @@ public final class FilesCatalog implements Catalog {
         };
     }
 
-    private List<String> listNames(String parent) {
-        return storage.listDirectories(parent).stream()
+    private List<String> listSchemaDirectories() {
+        List<String> directories = storage.listDirectories(root);
+        if (directories.stream().allMatch(FileStorage::isHidden)) {
+            LocalStorage.findPath(root).ifPresent(mountChecks::checkEmpty);
+        }
+        return directories;
+    }
+
+    private static List<String> toSqlNames(List<String> directories) {
+        return directories.stream()
                 .filter(directory -> !FileStorage.isHidden(directory))
                 .map(directory -> directory.toLowerCase(Locale.ROOT))
                 .distinct()
@@ -202,7 +214,7 @@ public final class FilesCatalog implements Catalog {
     }
 
     private Optional<String> findSchemaDirectory(String sqlName) {
-        return findDirectory(root, storage.listDirectories(root), sqlName);
+        return findDirectory(root, listSchemaDirectories(), sqlName);
     }
 
     private static Optional<String> findDirectory(String parent, List<String> directories, String sqlName) {

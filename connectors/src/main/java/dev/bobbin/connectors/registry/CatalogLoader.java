@@ -8,6 +8,7 @@ import dev.bobbin.connectors.generator.TpcdsGenerator;
 import dev.bobbin.connectors.generator.TpchGenerator;
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.parquet.FooterCache;
+import dev.bobbin.connectors.storage.MountChecks;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import java.util.Map;

@@ -16,6 +16,7 @@ import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
 import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.storage.MountChecks;
 import dev.bobbin.connectors.storage.OutageRetry;
 import dev.bobbin.connectors.storage.RoutingStorage;
 import dev.bobbin.connectors.storage.S3Storage;
@@ -42,7 +43,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
     Catalog createCatalog(FooterCache footers) {
         FileStorage storage = createStorage();
         return switch (getValue(ConnectorsConfig.TYPE)) {
-            case "files" -> new FilesCatalog(name, storage, getRoot(), footers);
+            case "files" -> new FilesCatalog(name, storage, getRoot(), footers, mountChecks);
             case "iceberg" -> createDirectoryCatalog(storage, footers);
             case "iceberg-jdbc" -> createJdbcCatalog(storage, footers);
             case "iceberg-rest" -> createRestCatalog(storage, footers);

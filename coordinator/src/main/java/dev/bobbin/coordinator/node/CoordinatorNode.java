@@ -5,6 +5,7 @@ import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.coordinator.api.QueryService;
 import dev.bobbin.coordinator.client.ClientServer;
+import dev.bobbin.coordinator.mount.CatalogMounts;
 import dev.bobbin.coordinator.planning.BackgroundChanges;
 import dev.bobbin.coordinator.planning.BackgroundPlanning;
 import dev.bobbin.coordinator.planning.CommitBreakpoints;
@@ -74,7 +75,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
         // The system tables read from the scheduler, which in turn needs the planners.
         CompletableFuture<QueryService> service = new CompletableFuture<>();
-        Catalogs catalogs = CatalogLoader.load(configuration)
+        CatalogMounts mounts = new CatalogMounts(configuration, transport);
+        resources.register(mounts::close);
+        Catalogs catalogs = CatalogLoader.load(configuration, mounts)
                 .with(RuntimeTables.CATALOG, new RuntimeTables(service::join, UserRoles.from(configuration)));
         BackgroundPlanning planning =
                 new BackgroundPlanning(new Planner(catalogs, AccessRules.watch(configuration)), spoolClient);
@@ -86,7 +89,8 @@ public final class CoordinatorNode implements AutoCloseable {
         resources.register(coordinator::close);
         service.complete(coordinator.getQueryService());
 
-        coordinator.start();
+        coordinator.start(mounts.getService());
+        mounts.startPolling();
         ClientServer clientServer = ClientServer.start(configuration, coordinator.getQueryService(), registry);
         resources.register(clientServer::close);
         planning.startWarmUp();

@@ -18,6 +18,7 @@ import dev.bobbin.coordinator.state.LogEntry;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.rpc.Service;
 import dev.bobbin.spool.client.SpoolClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -81,11 +82,11 @@ public final class ReplicatedCoordinator implements AutoCloseable {
                 GAUGE_CACHE_TIME));
     }
 
-    public void start() throws IOException {
+    public void start(Service<?> mountService) throws IOException {
         ControlServices control = new ControlServices(coordinator, scheduler);
         transport.listen(
                 configuration.get(NodeConfig.RPC_PORT),
-                List.of(log.getService(), control.createWorkerService(), control.createSpoolService()));
+                List.of(log.getService(), control.createWorkerService(), control.createSpoolService(), mountService));
         log.start();
     }
 

@@ -1,0 +1,81 @@
+package dev.bobbin.coordinator.mount;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.bobbin.connectors.registry.CatalogLoader;
+import dev.bobbin.connectors.registry.Catalogs;
+import dev.bobbin.coordinator.mount.MountMessage.CatalogView;
+import dev.bobbin.coordinator.mount.MountMessage.DirectoryView;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.rpc.NodeAddress;
+import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.rpc.Service;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The coordinator has an empty mount point, and a scripted peer has the shared directory. */
+class CatalogMountsTest {
+    private static final String MESSAGE = "The coordinators see different files in ";
+
+    @AutoClose
+    private final RpcTransport transport = new RpcTransport(Configuration.of(Map.of()), "test", 1);
+
+    @TempDir
+    Path mountPoint;
+
+    @TempDir
+    Path dataDirectory;
+
+    @Test
+    void refusesAnEmptyFilesCatalog() {
+        Catalogs catalogs = loadCatalog("files", new DirectoryView(true, false));
+
+        assertThatThrownBy(catalogs.getCatalog("lake")::listSchemas).hasMessageContaining(MESSAGE + mountPoint);
+    }
+
+    @Test
+    void acceptsAFilesCatalogThatIsEmptyEverywhere() {
+        assertThat(loadCatalog("files", new DirectoryView(true, true))
+                        .getCatalog("lake")
+                        .listSchemas())
+                .isEmpty();
+    }
+
+    @Test
+    void refusesAnEmptyIcebergCatalog() {
+        Catalogs catalogs = loadCatalog("iceberg", new DirectoryView(true, false));
+
+        assertThatThrownBy(catalogs.getCatalog("lake")::listSchemas).hasMessageContaining("finds no catalog");
+    }
+
+    private Catalogs loadCatalog(String type, DirectoryView peerDirectory) {
+        CatalogView peerCatalog = new CatalogView(type.equals("iceberg") ? "shared" : null, null);
+        NodeAddress peer = transport.listen(
+                0,
+                List.of(new Service<>(
+                        MountMessage.PROTOCOL,
+                        incoming -> incoming.reply(
+                                incoming.message() instanceof MountMessage.GetCatalogView
+                                        ? peerCatalog
+                                        : peerDirectory))));
+        Configuration configuration = Configuration.of(Map.of(
+                "node.rpc-port",
+                "0",
+                "node.coordinators",
+                peer.toString(),
+                "node.data-directory",
+                dataDirectory.toString(),
+                "catalog.lake.type",
+                type,
+                "catalog.lake.uri",
+                "jdbc:sqlite:" + dataDirectory.resolve("catalog.db"),
+                "catalog.lake.location",
+                mountPoint.toString()));
+        return CatalogLoader.load(configuration, new CatalogMounts(configuration, transport));
+    }
+}
