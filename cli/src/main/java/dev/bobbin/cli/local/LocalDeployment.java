@@ -12,6 +12,7 @@ import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.net.LoopbackPorts;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.config.GatewayConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -123,10 +124,16 @@ public final class LocalDeployment {
             throw new CommandException(
                     "The deployment in %s is not running; start it with bobbin up".formatted(directory.root()));
         }
-        ManagedProcess process = node.getProcess();
-        if (wipe) {
-            node.requestWipe();
+        try (Closeable _ = wipe ? node.requestWipe() : null) {
+            replaceProcess(node);
         }
+        try (DeploymentMonitor monitor = new DeploymentMonitor(this)) {
+            monitor.awaitRejoined(node, START_TIMEOUT);
+        }
+    }
+
+    private static void replaceProcess(LocalNode node) throws IOException {
+        ManagedProcess process = node.getProcess();
         Optional<Long> previousPid = process.findPid();
         process.stop(RESTART_STOP_TIMEOUT);
         if (node.role() != Role.GATEWAY) {
@@ -134,9 +141,6 @@ public final class LocalDeployment {
             process.start();
         } else if (!Polling.waitUntil(START_TIMEOUT, () -> !process.findPid().equals(previousPid))) {
             throw new CommandException("The supervisor did not restart " + node.id());
-        }
-        try (DeploymentMonitor monitor = new DeploymentMonitor(this)) {
-            monitor.awaitRejoined(node, START_TIMEOUT);
         }
     }
 

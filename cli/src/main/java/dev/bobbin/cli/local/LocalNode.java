@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.bobbin.cli.node.ConfigurationFiles;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.core.config.Configuration;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,14 +33,27 @@ public record LocalNode(String id, Role role, @Nullable String cluster, String r
         return ConfigurationFiles.read(getConfigurationFile());
     }
 
-    /** Makes the node's next start begin with an empty data directory. */
-    void requestWipe() throws IOException {
-        Files.write(getWipeFile(), new byte[0]);
+    /** Makes the node's next start begin with an empty data directory, unless this process has exited or closed the request by then. */
+    Closeable requestWipe() throws IOException {
+        Files.writeString(
+                getWipeRequestFile(),
+                ProcessIdentity.of(ProcessHandle.current()).format());
+        return () -> Files.deleteIfExists(getWipeRequestFile());
     }
 
+    /** Also completes an interrupted wipe, which has left an arbitrary part of the files. */
     void wipeIfRequested() throws IOException {
-        if (Files.deleteIfExists(getWipeFile())) {
+        Path progressFile = directory.resolve("wiping");
+        if (ManagedProcess.findContent(getWipeRequestFile())
+                .flatMap(ProcessIdentity::parse)
+                .filter(ProcessIdentity::isAlive)
+                .isPresent()) {
+            Files.write(progressFile, new byte[0]);
+        }
+        Files.deleteIfExists(getWipeRequestFile());
+        if (Files.exists(progressFile)) {
             deleteData();
+            Files.delete(progressFile);
         }
     }
 
@@ -49,7 +63,7 @@ public record LocalNode(String id, Role role, @Nullable String cluster, String r
         }
     }
 
-    private Path getWipeFile() {
+    private Path getWipeRequestFile() {
         return directory.resolve("wipe");
     }
 }

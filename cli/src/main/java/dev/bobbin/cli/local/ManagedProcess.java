@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class ManagedProcess {
             command.addFirst(SETSID.toString());
         }
         Files.deleteIfExists(getStartedFile());
+        Files.writeString(getInodeFile(), readInode());
         ProcessBuilder builder = new ProcessBuilder(command);
         // By default glibc keeps freed memory in up to eight arenas for each core. bin/bobbin sets the same.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
@@ -53,7 +55,8 @@ public final class ManagedProcess {
                 .redirectOutput(Redirect.appendTo(getLogFile().toFile()))
                 .redirectErrorStream(true)
                 .start();
-        Files.writeString(getStartTimeFile(), ProcessIdentity.of(process).startTime());
+        Files.writeString(
+                getStartTimeFile(), ProcessIdentity.of(process.toHandle()).startTime());
         Path pidFile = Files.writeString(directory.resolve("pid.new"), String.valueOf(process.pid()));
         Files.move(pidFile, directory.resolve("pid"), StandardCopyOption.ATOMIC_MOVE);
         return process;
@@ -134,11 +137,31 @@ public final class ManagedProcess {
         return directory.resolve("start-time");
     }
 
+    private Path getInodeFile() {
+        return directory.resolve("inode");
+    }
+
+    /** Identifies the directory. Unlike its path, this differs for a copy and stays the same after a rename. */
+    private String readInode() {
+        try {
+            return String.valueOf(
+                    Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns empty in a copy of the directory, whose files name the process of the original. */
     private Optional<ProcessIdentity> findIdentity() {
+        if (findContent(getInodeFile())
+                .filter(inode -> !inode.equals(readInode()))
+                .isPresent()) {
+            return Optional.empty();
+        }
         return findPid().flatMap(pid -> findContent(getStartTimeFile()).map(time -> new ProcessIdentity(pid, time)));
     }
 
-    private static Optional<String> findContent(Path file) {
+    static Optional<String> findContent(Path file) {
         try {
             return Optional.of(Files.readString(file).strip());
         } catch (NoSuchFileException neverStarted) {

@@ -1,6 +1,7 @@
 package dev.bobbin.cli.local;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -20,9 +21,20 @@ record ProcessIdentity(long pid, String startTime) {
 
     private record Status(String startTime, boolean zombie, int threadCount) {}
 
-    static ProcessIdentity of(Process process) {
+    static ProcessIdentity of(ProcessHandle process) {
         return new ProcessIdentity(
                 process.pid(), readStatus(process.pid()).map(Status::startTime).orElse("exited"));
+    }
+
+    /** Reverses {@link #format}, and returns empty for other text. */
+    static Optional<ProcessIdentity> parse(String text) {
+        List<String> fields = Splitter.on(' ').limit(2).splitToList(text);
+        return Optional.ofNullable(Longs.tryParse(fields.getFirst()))
+                .map(pid -> new ProcessIdentity(pid, fields.getLast()));
+    }
+
+    String format() {
+        return pid + " " + startTime;
     }
 
     boolean isAlive() {

@@ -2,6 +2,7 @@ package dev.bobbin.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,5 +49,21 @@ class ManagedProcessTest {
         ManagedProcess process = new ManagedProcess(directory);
         assertThat(process.findPid()).contains(pid);
         assertThat(process.findHandle()).isEmpty();
+    }
+
+    @Test
+    void copyOfTheDirectoryDoesNotNameTheProcess(@TempDir Path copy) throws IOException {
+        ManagedProcess process = new ManagedProcess(directory);
+        Files.write(directory.resolve("command"), List.of("sleep", "600"));
+        process.start();
+        try {
+            for (Path file : MoreFiles.listFiles(directory)) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            }
+            new ManagedProcess(copy).kill();
+            assertThat(process.isAlive()).isTrue();
+        } finally {
+            process.kill();
+        }
     }
 }
