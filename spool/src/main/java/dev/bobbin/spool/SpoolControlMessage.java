@@ -24,16 +24,13 @@ public sealed interface SpoolControlMessage {
     /**
      * The first message of every connection, repeated twice a second.
      *
-     * @param term the highest term that the node has seen
-     * @param logSequence the highest that a {@link RecordLogSequence} has named since the node started
      * @param capacityBytes the configured capacity, or less if the file system has less room
      * @param usedBytes the size of the node's files, including deleted objects that await compaction
      * @param draining whether the node refuses new objects, by command or because its disk keeps failing
      */
     record Heartbeat(
             SpoolEndpoint endpoint,
-            long term,
-            long logSequence,
+            LogPosition logPosition,
             long capacityBytes,
             long usedBytes,
             int openWriteCount,
@@ -51,8 +48,17 @@ public sealed interface SpoolControlMessage {
 
     record ListInventory(long term) implements Command {}
 
-    /** Names the number of committed log entries, so that the node can show a later leader that it has lost some. */
-    record RecordLogSequence(long term, long logSequence) implements Command {}
+    /**
+     * Names the number of committed log entries, so that the node can show a later leader that it has lost some. It is the first
+     * command of a leader. A node without a log ID adopts {@code logId}, and a node with another one ignores the command.
+     */
+    record RecordLogSequence(long term, long logId, long logSequence) implements Command {}
+
+    /** Makes a node of a log with a lower ID discard all its replicas and its term, and adopt {@code logId}. */
+    record ReplaceLog(long term, long logId) implements Command {}
+
+    /** Makes the node verify these replicas at the scrub rate. It reports a corrupt one with {@link ReplicaLost}. */
+    record ScrubObjects(long term, List<AttemptId> objects) implements Command {}
 
     /** Deletes open or sealed replicas, and refuses later writes of them until a {@link CopyObject} names one. */
     record DeleteObjects(long term, List<AttemptId> objects) implements Command {}

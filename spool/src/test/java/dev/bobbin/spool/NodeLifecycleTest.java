@@ -10,14 +10,18 @@ import com.google.common.io.MoreFiles;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.io.ChecksummedFile;
+import dev.bobbin.core.thread.Polling;
 import dev.bobbin.spool.SpoolControlMessage.CopyFinished;
 import dev.bobbin.spool.SpoolControlMessage.CopyObject;
 import dev.bobbin.spool.SpoolControlMessage.DeleteObjects;
 import dev.bobbin.spool.SpoolControlMessage.EndQuery;
+import dev.bobbin.spool.SpoolControlMessage.RecordLogSequence;
+import dev.bobbin.spool.SpoolControlMessage.ReplaceLog;
 import dev.bobbin.spool.node.SpoolNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -192,6 +196,42 @@ class NodeLifecycleTest extends SpoolTestBase {
         assertThatThrownBy(() -> cluster.startNode(0, Map.of())).hasMessageContaining("spool-storage version 1,");
         new ChecksummedFile(identity).write("format=99\nincarnation=7");
         assertThatThrownBy(() -> cluster.startNode(0, Map.of())).hasMessageContaining("spool-storage version 99,");
+    }
+
+    @Test
+    void aDirectoryOfAnotherClusterIsRefused() {
+        cluster.stopNode(0);
+
+        assertThatThrownBy(() -> cluster.startNode(0, Map.of("node.cluster", "c2")))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("belongs to cluster c1");
+    }
+
+    @Test
+    void theLogSequenceSurvivesARestart() throws IOException {
+        cluster.sendCommand(0, new RecordLogSequence(2, 100, 7));
+        cluster.sendCommand(0, new RecordLogSequence(2, 100, 8));
+        Path termFile = cluster.getDirectory(0).resolve("term");
+        Polling.requireWithin(
+                Duration.ofSeconds(30),
+                "the sequence is saved",
+                () -> Files.readString(termFile).contains("08\n"));
+
+        cluster.stopNode(0);
+
+        assertThat(cluster.startNode(0, Map.of()).getStatus().logPosition()).isEqualTo(new LogPosition(100, 2, 8));
+    }
+
+    @Test
+    void onlyALaterLogReplacesTheTermAndTheReplicas() throws InterruptedException {
+        SavedObject object = SMALL.write(cluster, 0);
+        cluster.sendCommand(0, new RecordLogSequence(5, 100, 7));
+        cluster.sendCommand(0, new RecordLogSequence(9, 99, 70));
+        cluster.sendCommand(0, new ReplaceLog(9, 99));
+        assertThat(listInventory(0, 5)).containsExactly(object.attemptId());
+
+        cluster.sendCommand(0, new ReplaceLog(1, 101));
+        assertThat(listInventory(0, 1)).isEmpty();
     }
 
     @Test

@@ -60,6 +60,9 @@ final class Worker {
     private long term;
 
     @GuardedBy("this")
+    private long logId;
+
+    @GuardedBy("this")
     private boolean draining;
 
     @FunctionalInterface
@@ -80,9 +83,19 @@ final class Worker {
         slots = new AttemptSlots(context.info());
     }
 
-    /** Handles a command. {@code sender} sends to the coordinator that it came from. */
-    synchronized void handle(Command command, Consumer<Report> sender) {
-        if (command.term() < term) {
+    /**
+     * Handles a command. {@code sender} sends to the coordinator that it came from.
+     *
+     * @param senderLogId that of the sender's last {@link AnnounceLeader}
+     */
+    synchronized void handle(Command command, long senderLogId, Consumer<Report> sender) {
+        if (senderLogId > logId) {
+            // The cluster was emptied without a restart of this worker.
+            cancelAll();
+            logId = senderLogId;
+            term = 0;
+        }
+        if (senderLogId < logId || command.term() < term) {
             return;
         }
         term = command.term();

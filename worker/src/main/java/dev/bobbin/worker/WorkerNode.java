@@ -7,7 +7,6 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.http.HttpServer;
 import dev.bobbin.http.MonitoringServer;
-import dev.bobbin.rpc.MessageHandler;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.spool.client.SpoolClient;
@@ -92,10 +91,10 @@ public final class WorkerNode implements AutoCloseable {
                 .description("Queued and running attempts")
                 .register(registry);
         monitoringServer = MonitoringServer.start(configuration, registry, worker::findReadinessProblem);
-        MessageHandler<WorkerControlMessage> handler = incoming ->
-                worker.handle((WorkerControlMessage.Command) incoming.message(), incoming.connection()::send);
+
         for (NodeAddress coordinator : NodeAddress.parseList(configuration.get(NodeConfig.COORDINATORS))) {
-            controlTransport.connectPersistently(coordinator, WorkerControlMessage.PROTOCOL, handler);
+            controlTransport.connectPersistently(
+                    coordinator, WorkerControlMessage.PROTOCOL, new CommandHandler(worker));
         }
         Future<?> _ = controlTransport
                 .getScheduler()

@@ -76,6 +76,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Drives a worker with a leader's commands, against real spool nodes. The test runs each attempt explicitly. */
 class WorkerTest {
+    private static final long LOG_ID = 100;
     private static final QueryId QUERY_ID = new QueryId("q_c1");
     private static final List<Type> TYPES = List.of(SimpleType.BIGINT);
     private static final Values ONE_ROW =
@@ -161,6 +162,17 @@ class WorkerTest {
     }
 
     @Test
+    void leaderOfANewerLogIsObeyedWhateverItsTerm() {
+        send(new AnnounceLeader(5, LOG_ID));
+        reports.clear();
+
+        worker.handle(new AnnounceLeader(1, LOG_ID + 1), LOG_ID + 1, reports::add);
+        send(new AnnounceLeader(6, LOG_ID));
+
+        assertThat(reports).extracting(report -> ((Register) report).term()).containsExactly(1L);
+    }
+
+    @Test
     void newLeaderLearnsOfUnacknowledgedResultsAndOldLeaderIsIgnored() {
         defineStage(0, ONE_ROW, new StageOutput.Single(), Map.of());
         AttemptId acknowledged = startAttempt(0, 0, Map.of());
@@ -168,9 +180,9 @@ class WorkerTest {
         runAttempts();
         send(new AcknowledgeResults(1, List.of(acknowledged)));
 
-        send(new AnnounceLeader(2));
+        send(new AnnounceLeader(2, LOG_ID));
         send(new CancelAttempts(1, List.of(unacknowledged)));
-        send(new AnnounceLeader(2));
+        send(new AnnounceLeader(2, LOG_ID));
 
         assertThat(((Register) reports.getLast()).results())
                 .extracting(AttemptResult::attemptId)
@@ -349,7 +361,7 @@ class WorkerTest {
                         new FaultInjector(failureRate, 0, Optional.empty()),
                         new SpillQuota(directory, 1 << 20)),
                 (attempt, _) -> startedAttempts.add(attempt));
-        send(new AnnounceLeader(1));
+        send(new AnnounceLeader(1, LOG_ID));
     }
 
     private SavedObject writeNumberedBlocks(int taskIndex, int generation, int blockCount) {
@@ -410,6 +422,6 @@ class WorkerTest {
     }
 
     private void send(Command command) {
-        worker.handle(command, reports::add);
+        worker.handle(command, LOG_ID, reports::add);
     }
 }

@@ -101,7 +101,10 @@ public final class AdminCommand {
     @Command(name = "remove-cluster", description = "Remove a drained cluster.")
     void removeCluster(
             @Parameters(paramLabel = "CLUSTER") String clusterId,
-            @Option(names = "--force", description = "Remove it even if it is not drained. Its live queries fail.")
+            @Option(
+                            names = "--force",
+                            description =
+                                    "Remove it even if it is not drained. Its live queries fail, and its unread results are lost.")
                     boolean force) {
         AdminClient client = new AdminClient(server);
         client.delete(client.createUrl("clusters", clusterId).addQueryParameter("force", Boolean.toString(force)));
@@ -118,6 +121,11 @@ public final class AdminCommand {
             throws InterruptedException {
         ClusterAdmin cluster = new ClusterAdmin(new AdminClient(server), clusterId);
         cluster.drain(nodeId);
+        if (nodeId == null && wait) {
+            cluster.reportBlockingQueries(this::print);
+        } else if (nodeId == null) {
+            print(cluster.describeBlockingQueries());
+        }
         if (wait) {
             cluster.awaitDrained(nodeId);
         }
@@ -203,7 +211,7 @@ public final class AdminCommand {
         print(TextTable.format(List.of("query", "user", "state", "elapsed ms", "error or wait reason", "sql"), rows));
     }
 
-    @Command(name = "kill", description = "Fail a live query.")
+    @Command(name = "kill", description = "Fail a live query, or give up the result of a finished one.")
     void killQuery(@Parameters(paramLabel = "QUERY_ID") String queryId) {
         AdminClient client = new AdminClient(server);
         client.delete(client.createUrl("queries", queryId));

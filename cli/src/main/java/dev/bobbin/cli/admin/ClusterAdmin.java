@@ -6,9 +6,14 @@ import dev.bobbin.cli.support.CommandException;
 import dev.bobbin.coordinator.api.ClusterStatus;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.api.NodeStatus;
+import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.api.ClusterView;
+import dev.bobbin.gateway.util.Deadline;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import okhttp3.HttpUrl;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +24,8 @@ final class ClusterAdmin {
 
     /** A spool node counts as draining until its next heartbeat, and permanently if its disk fails. */
     private static final Duration ACTIVATION_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
     private final AdminClient client;
     private final String clusterId;
@@ -50,6 +57,36 @@ final class ClusterAdmin {
 
     void drain(@Nullable String nodeId) {
         client.put(createDrainUrl(nodeId), "");
+    }
+
+    /** Names the queries that the drain of the cluster waits for, on one line each, or returns an empty string. */
+    String describeBlockingQueries() {
+        List<QueryId> queryIds = requireNonNullElse(fetchView().blockingQueryIds(), List.of());
+        return queryIds.isEmpty()
+                ? ""
+                : queryIds.stream()
+                        .map(queryId -> "  " + queryId + "\n")
+                        .collect(Collectors.joining(
+                                "",
+                                "These queries are running or have an unread result. To give one up, run: bobbin admin kill QUERY_ID\n",
+                                ""));
+    }
+
+    /** Waits while the cluster is draining, and passes each new {@link #describeBlockingQueries} to {@code listener}. */
+    void reportBlockingQueries(Consumer<String> listener) throws InterruptedException {
+        String reported = "";
+        Deadline nextReport = Deadline.after(Duration.ZERO);
+        while (isOneOf(fetchState(null), NodeState.DRAINING)) {
+            if (nextReport.hasPassed()) {
+                String description = describeBlockingQueries();
+                if (!description.equals(reported)) {
+                    listener.accept(description);
+                }
+                reported = description;
+                nextReport = Deadline.after(REPORT_INTERVAL);
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     /** Waits without a timeout, since a drain lasts as long as the longest query or task. */

@@ -18,7 +18,8 @@ public final class RecoverCoordinatorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         LogDirectory.from(properties.load()).requestRecovery();
-        System.out.println("Recovery is requested. It takes effect in the running coordinator, or at its next start.");
+        System.out.println(
+                "Recovery is requested. It takes effect in the running coordinator, or at its next start. A coordinator that needs no recovery, or that finds its log damaged at that start, discards the request.");
         return ExitCode.OK;
     }
 }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The coordinator operations that the client protocol calls. Every method is thread-safe, returns at once, and is idempotent
- * except {@link #register}. Futures may complete on the scheduler thread, so callers continue on their own executor.
+ * except {@link #register} and the methods that count readers. Futures may complete on the scheduler thread, so callers continue on their own executor.
  *
  * <p>A future fails with {@link NotLeaderException} if this coordinator is not the leader or ceases to be, and with
  * {@link UnknownQueryException} if the query was never registered or has expired.
@@ -44,8 +44,15 @@ public interface QueryService {
     /** Counts as a client request, which postpones the query's abandonment or expiry. */
     void touch(QueryId queryId);
 
-    /** Records that the client was sent the end of the result, which is then freed sooner while spool space is short. */
-    void markResultRead(QueryId queryId);
+    /** Logs that a further client reads the query's result.  */
+    CompletableFuture<QueryStatus> openReader(QueryId queryId);
+
+    /**
+     * Records that a client will request no further page.
+     *
+     * @param fullyRead whether it was sent the successful end of the result, which is then freed sooner while spool space is short
+     */
+    void closeReader(QueryId queryId, boolean fullyRead);
 
     /**
      * Fails the query with {@code failure} unless it has ended. Completes when its end is in the log. If {@code failure} is

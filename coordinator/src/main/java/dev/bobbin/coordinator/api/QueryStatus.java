@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitReason what a queued or stalled query waits for
  * @param result set if and only if the state is FINISHED
  * @param failure set if and only if the state is FAILED
+ * @param resultUnread whether the state is FINISHED and a client may still need the result, so that a drain waits for it
  */
 public record QueryStatus(
         QueryId queryId,
@@ -23,4 +24,5 @@ public record QueryStatus(
         @Nullable String waitReason,
         QueryStatistics statistics,
         @Nullable QueryResult result,
-        @Nullable Failure failure) {}
+        @Nullable Failure failure,
+        boolean resultUnread) {}

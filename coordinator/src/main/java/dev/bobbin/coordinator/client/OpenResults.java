@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.bobbin.core.id.QueryId;
 import java.time.Duration;
 
-/** The queries whose client has polled this coordinator recently and has not had its last response. A drain waits for them. */
+/** The queries whose client has polled this coordinator recently and has not had its last response.  They count as live. */
 final class OpenResults {
     /** Clients send a heartbeat every 30 s while they consume rows. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.QueryResult;
 import dev.bobbin.coordinator.api.QueryService;
 import dev.bobbin.coordinator.api.QueryState;
@@ -19,6 +20,7 @@ import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.http.Endpoint;
 import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
@@ -81,12 +83,37 @@ final class StatementEndpoints {
     }
 
     HttpReply attach(HttpCall call) throws InterruptedException {
+        return reportLogLoss(call, this::answerAttach);
+    }
+
+    HttpReply getPage(HttpCall call) throws InterruptedException {
+        return reportLogLoss(call, this::answerPoll);
+    }
+
+    /** A query that the log has lost may be a write that has committed. */
+    private static HttpReply reportLogLoss(HttpCall call, Endpoint endpoint) throws InterruptedException {
+        try {
+            return endpoint.handle(call);
+        } catch (BobbinException e) {
+            if (!e.getFailure().hasCode(CoordinatorErrorCode.COORDINATOR_LOG_LOST)) {
+                throw e;
+            }
+            return new StatementResponse(getBaseUri(call), call.getQueryId(), QueryState.FAILED.name())
+                    .fail(Failure.of(
+                            CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN,
+                            e.getFailure().message()
+                                    + ". If the statement is a write, it may or may not be committed"));
+        }
+    }
+
+    private HttpReply answerAttach(HttpCall call) throws InterruptedException {
         QueryStatus status = ServiceCalls.getAuthorizedStatus(service, call);
+        ServiceCalls.await(service.openReader(status.queryId()));
         openResults.reopen(status.queryId());
         return createResponse(call, status, QueryState.RUNNING.name()).continueAt(getPageUri(call, status, 0));
     }
 
-    HttpReply getPage(HttpCall call) throws InterruptedException {
+    private HttpReply answerPoll(HttpCall call) throws InterruptedException {
         QueryId queryId = authorizeRequest(call).queryId();
         if (getToken(call) < 0) {
             return answerSubmission(call, queryId);
@@ -95,7 +122,7 @@ final class StatementEndpoints {
         QueryStatus status = ServiceCalls.await(service.start(queryId, MAX_POLL_WAIT));
         HttpReply reply = createPollReply(call, status);
         if (reply.headers().contains(ProtocolHeaders.LAST_RESPONSE)) {
-            service.markResultRead(queryId);
+
             openResults.remove(queryId);
         }
         return reply;
@@ -111,6 +138,7 @@ final class StatementEndpoints {
     HttpReply cancel(HttpCall call) throws InterruptedException {
         QueryId queryId = authorizeRequest(call).queryId();
         ServiceCalls.await(service.cancel(queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled")));
+        service.closeReader(queryId, false);
         openResults.remove(queryId);
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
@@ -126,6 +154,7 @@ final class StatementEndpoints {
         }
         response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, status.session()));
         if (last) {
+            service.closeReader(queryId, false);
             return response.detach();
         }
         response.setRows(Json.MAPPER.writeValueAsBytes(List.of(List.of(queryId))));
@@ -143,6 +172,7 @@ final class StatementEndpoints {
         try {
             return createResultReply(call, status, status.result());
         } catch (BobbinException e) {
+            service.closeReader(status.queryId(), false);
             return createResponse(call, status, QueryState.FAILED.name()).fail(e.getFailure());
         }
     }
@@ -171,6 +201,7 @@ final class StatementEndpoints {
         if (!last) {
             return response.continueAt(getPageUri(call, status, nextPageIndex));
         }
+        service.closeReader(status.queryId(), true);
         SessionUpdate update = result.sessionUpdate();
         return update == null
                 ? response.succeed()

@@ -5,7 +5,6 @@ import dev.bobbin.coordinator.api.AttemptStatus;
 import dev.bobbin.coordinator.api.ClusterStatus;
 import dev.bobbin.coordinator.api.QueryDetails;
 import dev.bobbin.coordinator.api.QueryService;
-import dev.bobbin.coordinator.api.QueryState;
 import dev.bobbin.coordinator.api.QueryStatistics;
 import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.coordinator.api.StageStatus;
@@ -73,11 +72,16 @@ final class StatusEndpoints {
     HttpReply listQueries(HttpCall call) throws InterruptedException {
         long endedSince = call.getLongQueryParameter("endedSince", 0);
         long now = System.currentTimeMillis();
-        List<QuerySummary> queries = ServiceCalls.await(service.listQueries()).stream()
+        List<QueryStatus> statuses = ServiceCalls.await(service.listQueries());
+        List<QuerySummary> queries = statuses.stream()
                 .map(this::summarizeQuery)
                 .filter(query -> query.isLive() || query.createdEpochMillis() + query.elapsedMillis() >= endedSince)
                 .toList();
-        return HttpReply.ofJson(new QueryListing(now, queries));
+        List<QueryId> unreadQueryIds = statuses.stream()
+                .filter(QueryStatus::resultUnread)
+                .map(QueryStatus::queryId)
+                .toList();
+        return HttpReply.ofJson(new QueryListing(now, queries, unreadQueryIds));
     }
 
     HttpReply getQuery(HttpCall call) throws InterruptedException {
@@ -146,7 +150,7 @@ final class StatusEndpoints {
                 status.session().source(),
                 status.sql(),
                 status.state().name(),
-                status.state() == QueryState.FINISHED && openResults.contains(status.queryId()),
+                status.resultUnread() && openResults.contains(status.queryId()),
                 status.waitReason(),
                 statistics.createdEpochMillis(),
                 statistics.elapsedMillis(),

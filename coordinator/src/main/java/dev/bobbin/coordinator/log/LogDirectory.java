@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.log;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -16,9 +17,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A coordinator's data directory. */
 public record LogDirectory(Path root) {
+    private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
+    private static final String LOG_ID_PREFIX = "\nlog-id=";
+
     public static LogDirectory from(Configuration configuration) {
         return new LogDirectory(configuration.get(NodeConfig.DATA_DIRECTORY));
     }
@@ -44,22 +50,55 @@ public record LogDirectory(Path root) {
         return root.resolve("recovery-requested");
     }
 
+    /** Deletes a pending request, which must not apply to a later loss of entries. */
+    void discardRecoveryRequest(String reason) throws IOException {
+        if (Files.deleteIfExists(getRecoveryFile())) {
+            LOG.warn("Discarding the request of 'bobbin recover-coordinator', because {}", reason);
+        }
+    }
+
+    /** Returns the ID of the log in a claimed directory, or 0 if it has none. */
+    long readLogId() throws IOException {
+        String content =
+                getMarker().read().orElseThrow(() -> new IOException(getMarker().path() + " is missing or damaged"));
+        return Long.parseLong(content.substring(content.lastIndexOf(LOG_ID_PREFIX) + LOG_ID_PREFIX.length()));
+    }
+
+    /** Writes the marker. The entries of a log with the ID 0 are deleted at the next start. */
+    void writeLogId(String clusterId, int memberIndex, long logId) throws IOException {
+        // The ID has a fixed width, so that a write never changes the size of the file.
+        getMarker()
+                .write(describeOwner(clusterId, memberIndex) + "\n"
+                        + Joiner.on(' ').withKeyValueSeparator('=').join(Format.getVersions()) + LOG_ID_PREFIX
+                        + Strings.padStart(Long.toString(logId), 19, '0'));
+    }
+
+    private ChecksummedFile getMarker() {
+        return new ChecksummedFile(root.resolve("format"));
+    }
+
+    private static String describeOwner(String clusterId, int memberIndex) {
+        return "cluster %s, member %d".formatted(clusterId, memberIndex);
+    }
+
     /**
      * Refuses a directory of another member or with other format versions. If its marker is missing or damaged, the log cannot
      * be trusted, so the directory is emptied and marked anew.
      */
     void claim(String clusterId, int memberIndex) throws IOException {
-        String owner = "cluster %s, member %d".formatted(clusterId, memberIndex);
-        ChecksummedFile marker =
-                new ChecksummedFile(Files.createDirectories(root).resolve("format"));
+        String owner = describeOwner(clusterId, memberIndex);
+        Files.createDirectories(root);
+        ChecksummedFile marker = getMarker();
         if (marker.readUnverified().startsWith("log format 1,")) {
             throw createVersionException("log version 1, expected " + Format.LOG.getVersion());
         }
         List<String> lines = marker.read().orElse("").lines().toList();
         if (lines.isEmpty()) {
+            if (Files.exists(getRaftDirectory())) {
+                discardRecoveryRequest("the log was damaged since");
+            }
             deleteRecursively(getRaftDirectory());
-            marker.write(
-                    owner + "\n" + Joiner.on(' ').withKeyValueSeparator('=').join(Format.getVersions()));
+            writeLogId(clusterId, memberIndex, 0);
             return;
         }
         if (!lines.getFirst().equals(owner)) {

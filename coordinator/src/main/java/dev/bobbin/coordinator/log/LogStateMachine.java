@@ -41,6 +41,7 @@ final class LogStateMachine extends BaseStateMachine {
     }
 
     private final LogListener listener;
+    private final LogIdentity identity;
     private final SnapshotStore store;
     private final Executor snapshotExecutor;
     private final SnapshotSchedule schedule;
@@ -51,11 +52,13 @@ final class LogStateMachine extends BaseStateMachine {
 
     LogStateMachine(
             LogListener listener,
+            LogIdentity identity,
             SnapshotStore store,
             Executor snapshotExecutor,
             int snapshotIntervalEntries,
             Runnable onRoleChanged) {
         this.listener = listener;
+        this.identity = identity;
         this.store = store;
         this.snapshotExecutor = snapshotExecutor;
         this.schedule = new SnapshotSchedule(snapshotIntervalEntries);
@@ -108,6 +111,7 @@ final class LogStateMachine extends BaseStateMachine {
                     ? own.entry()
                     : decodeEntry(content);
             if (entry.term() == committed.getTerm()) {
+                adoptLogId(entry);
                 listener.onCommitted(entry);
                 records = entry.records();
             }
@@ -144,6 +148,15 @@ final class LogStateMachine extends BaseStateMachine {
     @Override
     public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
         listener.onFatalError(cause);
+    }
+
+    /** Only the first entry finds the member without an ID, since a leader sends the ID with every later one. */
+    private void adoptLogId(LogEntry entry) {
+        try {
+            identity.adoptLogId(entry.epochMillis());
+        } catch (IOException e) {
+            listener.onFatalError(e);
+        }
     }
 
     /** Ratis would skip an entry whose application throws, which would leave this member with another state. */

@@ -55,6 +55,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
     private static final long ROLE_CHECK_INTERVAL_MILLIS = 100;
+    private static final long DIRECTORY_CHECK_INTERVAL_MILLIS = 200;
     private static final long LEADERSHIP_CONFIRMATION_TIMEOUT_MILLIS = 500;
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration SHUTDOWN_TRANSFER_TIMEOUT = Duration.ofSeconds(5);
@@ -62,6 +63,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private final LogListener listener;
     private final MemberLinks links;
+    private final LogIdentity identity;
     private final StartupProof proof;
     private final RaftMessage.Description description;
     private final RaftRpc rpc;
@@ -92,17 +94,23 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         Members members = Members.from(configuration);
         LogDirectory directory = LogDirectory.from(configuration);
         String clusterId = configuration.get(NodeConfig.CLUSTER);
-        directory.claim(clusterId, members.selfIndex());
+
         this.listener = listener;
         this.description = new RaftMessage.Description(
                 configuration.get(NodeConfig.ID),
                 configuration.get(NodeConfig.RACK),
                 configuration.get(NodeConfig.HOST));
         this.groupId = RaftGroupId.valueOf(UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8)));
+        this.identity = new LogIdentity(
+                directory,
+                directory.getRaftDirectory().resolve(groupId.getUuid().toString()),
+                clusterId,
+                members.selfIndex());
+        Files.createDirectories(directory.getRaftDirectory());
         this.links = new MemberLinks(members, transport);
-        this.proof = new StartupProof(links, members, directory.getRecoveryFile());
+        this.proof = new StartupProof(links, members, directory, identity);
         this.earlyElection = new EarlyElection(links, members);
-        this.rpc = new RaftRpc(members.addresses().get(members.selfIndex()), links, proof);
+        this.rpc = new RaftRpc(members.addresses().get(members.selfIndex()), links, proof, identity);
 
         Parameters parameters = new Parameters();
         parameters.put(RaftRpcType.PARAMETER_NAME, rpc, RaftRpc.class);
@@ -110,11 +118,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 .mapToObj(index ->
                         RaftPeer.newBuilder().setId(Members.getPeerId(index)).build())
                 .toList();
-        StorageRepair.repairDirectory(Files.createDirectories(directory.getRaftDirectory())
-                .resolve(groupId.getUuid().toString()));
+
         SnapshotStore snapshots = new SnapshotStore(directory.getSnapshotDraftFile());
         LogStateMachine stateMachine = new LogStateMachine(
                 listener,
+                identity,
                 snapshots,
                 callExecutor,
                 configuration.get(CoordinatorConfig.SNAPSHOT_INTERVAL),
@@ -147,7 +155,15 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         server.start();
         RaftServer.Division started = server.getDivision(groupId);
         division = started;
-        callExecutor.execute(() -> proof.probePeers(getMemberState(started, false)));
+        callExecutor.execute(() -> {
+            try {
+                proof.probePeers(getMemberState(started, false));
+            } catch (IOException e) {
+                listener.onFatalError(e);
+            }
+        });
+        var _ = monitorExecutor.scheduleWithFixedDelay(
+                this::checkDirectory, 0, DIRECTORY_CHECK_INTERVAL_MILLIS, MILLISECONDS);
         var _ = monitorExecutor.scheduleWithFixedDelay(
                 () -> stallMonitor.checkFollowers(started.getInfo()),
                 0,
@@ -218,6 +234,21 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         callExecutor.shutdownNow();
     }
 
+    private void checkDirectory() {
+        try {
+            proof.discardUnneededRecoveryRequest();
+            Optional<Long> replacingLogId = identity.pollForeignCall() ? proof.findReplacingLogId() : Optional.empty();
+            if (replacingLogId.isPresent()) {
+                identity.markObsolete();
+                throw new IOException(
+                        "The other coordinators have replaced the log %d with the log %d; the next start begins with an empty log"
+                                .formatted(identity.getLogId(), replacingLogId.get()));
+            }
+        } catch (IOException e) {
+            listener.onFatalError(e);
+        }
+    }
+
     private void abandonTerm(long term) {
         abandonedTerm = Math.max(abandonedTerm, term);
         checkRole();
@@ -281,6 +312,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                                             .orTimeout(TRANSFER_TIMEOUT.toMillis(), MILLISECONDS)
                                             .join());
                         case RaftMessage.Call call -> rpc.serveCall(getStartedDivision(), call);
+                        case RaftMessage.AdvanceLogId(long logId) -> {
+                            identity.advanceLogId(logId);
+                            yield getMemberState(getStartedDivision(), false);
+                        }
                         case RaftMessage.Probe probe ->
                             getMemberState(getStartedDivision(), probe.confirmLeadership() && confirmLeadership());
                         case RaftMessage.Reply _, RaftMessage.Description _, RaftMessage.Candidacy _, MemberState _ ->
@@ -314,6 +349,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             lastEntry = snapshot.getTermIndex();
         }
         return new MemberState(
+                identity.getLogId(),
                 current.getInfo().getCurrentTerm(),
                 lastEntry == null ? 0 : lastEntry.getTerm(),
                 lastEntry == null ? -1 : lastEntry.getIndex(),

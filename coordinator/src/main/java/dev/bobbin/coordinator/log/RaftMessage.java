@@ -17,8 +17,8 @@ sealed interface RaftMessage {
         START_ELECTION
     }
 
-    /** Carries one of Ratis's protobuf requests. */
-    record Call(Operation operation, byte[] request) implements RaftMessage {}
+    /** Carries one of Ratis's protobuf requests, and the caller's {@link LogIdentity}. */
+    record Call(long logId, Operation operation, byte[] request) implements RaftMessage {}
 
     record Reply(byte[] reply) implements RaftMessage {}
 
@@ -26,6 +26,9 @@ sealed interface RaftMessage {
     record Describe() implements RaftMessage {}
 
     record Description(String nodeId, String rack, String host) implements RaftMessage {}
+
+    /** See {@link LogIdentity#advanceLogId}. The response is a {@link MemberState}. */
+    record AdvanceLogId(long logId) implements RaftMessage {}
 
     record GetCandidacy() implements RaftMessage {}
 
@@ -38,12 +41,20 @@ sealed interface RaftMessage {
     /**
      * A member's persistent state.
      *
+     * @param logId see {@link LogIdentity}
      * @param lastIndex -1 for an empty log
      * @param proven whether the member has passed its own {@link VoteGate}
      * @param confirmedLeader whether it has committed an entry as the leader since it received the probe
      */
-    record MemberState(long term, long lastTerm, long lastIndex, boolean proven, boolean confirmedLeader)
+    record MemberState(long logId, long term, long lastTerm, long lastIndex, boolean proven, boolean confirmedLeader)
             implements RaftMessage {
+        /** The state of a member that has started with an empty disk. */
+        static final MemberState EMPTY = new MemberState(LogIdentity.NONE, 0, 0, -1, false, false);
+
+        MemberState withLogId(long newLogId) {
+            return new MemberState(newLogId, term, lastTerm, lastIndex, proven, confirmedLeader);
+        }
+
         boolean isEmpty() {
             return lastIndex < 0;
         }

@@ -44,15 +44,17 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     private final NodeAddress address;
     private final MemberLinks links;
     private final StartupProof proof;
+    private final LogIdentity identity;
     private final Map<RaftPeerId, Replication> replications = new ConcurrentHashMap<>();
 
     /** Ratis's state of this member's latest leadership, and of one follower in it. */
     private record Replication(LeaderState leader, FollowerInfo follower) {}
 
-    RaftRpc(NodeAddress address, MemberLinks links, StartupProof proof) {
+    RaftRpc(NodeAddress address, MemberLinks links, StartupProof proof, LogIdentity identity) {
         this.address = address;
         this.links = links;
         this.proof = proof;
+        this.identity = identity;
     }
 
     /**
@@ -62,6 +64,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     boolean tryAppendWithoutBlocking(RaftServer.Division division, Incoming<RaftMessage> incoming) {
         if (!(incoming.message() instanceof Call call)
                 || call.operation() != Operation.APPEND_ENTRIES
+                || call.logId() != identity.getLogId()
                 || !proof.isProven()) {
             return false;
         }
@@ -94,6 +97,11 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
 
     /** Executes a peer's call on the local server. It blocks. */
     Reply serveCall(RaftServer.Division division, Call call) throws IOException {
+        identity.checkCaller(call.logId());
+        var _ = proof.awaitGate();
+        // A member of a new cluster stores the ID before any entry that follows the first commit.
+        identity.adoptLogId(call.logId());
+        identity.checkCaller(call.logId());
         RaftServer server = division.getRaftServer();
         Message reply = switch (call.operation()) {
             case REQUEST_VOTE -> server.requestVote(checkVote(RequestVoteRequestProto.parseFrom(call.request())));
@@ -216,7 +224,10 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     }
 
     private byte[] callPeer(RaftRpcRequestProto header, Operation operation, Message request) throws IOException {
-        return links.call(getTargetId(header), new Call(operation, request.toByteArray()), Reply.class)
+        return links.call(
+                        getTargetId(header),
+                        new Call(identity.getLogId(), operation, request.toByteArray()),
+                        Reply.class)
                 .reply();
     }
 

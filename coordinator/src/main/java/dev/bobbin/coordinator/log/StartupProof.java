@@ -5,11 +5,11 @@ import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.log.RaftMessage.MemberState;
 import dev.bobbin.coordinator.log.RaftMessage.Probe;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
@@ -35,17 +35,20 @@ final class StartupProof {
     private final MemberLinks links;
     private final int peerCount;
     private final int memberIndex;
-    private final Path recoveryFile;
+    private final LogDirectory directory;
+    private final LogIdentity identity;
     private final CountDownLatch opened = new CountDownLatch(1);
     private volatile @Nullable VoteGate gate;
     private volatile boolean recoveryRequired;
+    private volatile boolean logsDiffer;
     private volatile long openedNanos;
 
-    StartupProof(MemberLinks links, Members members, Path recoveryFile) {
+    StartupProof(MemberLinks links, Members members, LogDirectory directory, LogIdentity identity) {
         this.links = links;
         this.peerCount = members.getOtherIndexes().size();
         this.memberIndex = members.selfIndex();
-        this.recoveryFile = recoveryFile;
+        this.directory = directory;
+        this.identity = identity;
     }
 
     boolean isProven() {
@@ -56,6 +59,11 @@ final class StartupProof {
     Optional<String> findProblem() {
         if (isProven()) {
             return Optional.empty();
+        }
+        if (logsDiffer) {
+            return Optional.of(
+                    CoordinatorErrorCode.COORDINATOR_RECOVERY_REQUIRED.name()
+                            + ": the coordinators have different logs. Start any missing one, or empty the data directory of the one that was down when the cluster was emptied.");
         }
         return Optional.of(
                 recoveryRequired
@@ -87,7 +95,7 @@ final class StartupProof {
     }
 
     /** Returns when the gate exists or the thread is interrupted. */
-    void probePeers(MemberState self) {
+    void probePeers(MemberState self) throws IOException {
         long startNanos = System.nanoTime();
         Map<RaftPeerId, MemberState> peers = new HashMap<>();
         try {
@@ -97,11 +105,21 @@ final class StartupProof {
                         .forEach(peerId -> probePeer(peerId, elapsed.compareTo(LEADER_CONFIRMATION_DELAY) > 0)
                                 .ifPresent(state -> peers.put(peerId, state)));
                 openedNanos = System.nanoTime();
-                gate = VoteGate.create(self, peers.values(), peerCount, Files.exists(recoveryFile))
-                        .orElse(null);
-                if (isProven()) {
+                Optional<VoteGate> created =
+                        VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), peerCount, false);
+                if (created.isEmpty() && Files.exists(directory.getRecoveryFile())) {
+                    created = recoverLog(self, peers);
+                }
+                if (created.isPresent()) {
+                    identity.adoptLogId(created.get().logId());
+                    Files.deleteIfExists(directory.getRecoveryFile());
+                    gate = created.get();
                     break;
                 }
+                logsDiffer = peers.values().stream()
+                        .anyMatch(peer -> LogIdentity.isForeign(identity.getLogId(), peer.logId())
+                                || peers.values().stream()
+                                        .anyMatch(other -> LogIdentity.isForeign(peer.logId(), other.logId())));
                 if (!recoveryRequired && elapsed.compareTo(RECOVERY_REPORT_DELAY) > 0) {
                     recoveryRequired = true;
                     LOG.error("{}", findProblem().orElseThrow());
@@ -110,12 +128,58 @@ final class StartupProof {
             }
             LOG.info("This coordinator takes part in Raft within {}; its own state is {}", gate, self);
             opened.countDown();
-            Files.deleteIfExists(recoveryFile);
+
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
+    }
+
+    /** If a member is missing, the others continue under a new log ID, so that its log cannot replace theirs when it returns. */
+    private Optional<VoteGate> recoverLog(MemberState self, Map<RaftPeerId, MemberState> peers) throws IOException {
+        boolean memberMissing = peers.size() < peerCount;
+        long ownLogId = identity.getLogId();
+        if (memberMissing
+                && ownLogId != LogIdentity.NONE
+                && peers.values().stream().anyMatch(peer -> peer.logId() == ownLogId + 1)) {
+            // An earlier attempt has advanced only the peer.
+            identity.advanceLogId(ownLogId);
+        }
+        Optional<VoteGate> created =
+                VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), peerCount, true);
+        long logId = created.map(VoteGate::logId).orElse(LogIdentity.NONE);
+        if (!memberMissing || logId == LogIdentity.NONE) {
+            return created;
+        }
+        for (RaftPeerId peerId : peers.keySet()) {
+            try {
+                var _ = links.call(peerId, new RaftMessage.AdvanceLogId(logId), MemberState.class, PROBE_TIMEOUT);
+            } catch (IOException e) {
+                LOG.debug("Cannot advance the log ID of {}: {}", peerId, e.getMessage());
+                return Optional.empty();
+            }
+        }
+        identity.adoptLogId(logId);
+        identity.advanceLogId(logId);
+        return created;
+    }
+
+    /** Deletes a recovery request that this member does not need, since it would disable the comparison after its next start. */
+    void discardUnneededRecoveryRequest() throws IOException {
+        if (isProven()) {
+            directory.discardRecoveryRequest("this coordinator needs no recovery");
+        }
+    }
+
+    /** Returns the ID of another log that all peers have and vote in, which makes this member's log obsolete. */
+    Optional<Long> findReplacingLogId() {
+        List<Long> logIds = links.getConnectedPeerIds().stream()
+                .flatMap(peerId -> probePeer(peerId, false).stream())
+                .filter(peer -> peer.proven() && LogIdentity.isForeign(identity.getLogId(), peer.logId()))
+                .map(MemberState::logId)
+                .toList();
+        return logIds.stream()
+                .filter(logId -> Collections.frequency(logIds, logId) == peerCount)
+                .findFirst();
     }
 
     private Optional<MemberState> probePeer(RaftPeerId peerId, boolean confirmLeadership) {

@@ -20,6 +20,7 @@ import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
@@ -43,17 +44,23 @@ final class StorageRepair {
     /** @param endIndex the index of the last entry, or {@link #OPEN_END_INDEX} */
     private record SegmentFile(Path path, long startIndex, long endIndex) {}
 
+    /** @param damaged whether a snapshot or a part of a segment was discarded */
+    record Result(boolean hasEntries, boolean damaged) {}
+
     private final Path segmentDirectory;
     private final Path snapshotDirectory;
+    private long lastTerm;
+    private boolean damaged;
 
     private StorageRepair(Path groupDirectory) throws IOException {
         segmentDirectory = Files.createDirectories(groupDirectory.resolve("current"));
         snapshotDirectory = Files.createDirectories(groupDirectory.resolve("sm"));
     }
 
-    static void repairDirectory(Path groupDirectory) throws IOException {
+    /** @param discardEntries whether to delete the whole log */
+    static Result repairDirectory(Path groupDirectory, boolean discardEntries) throws IOException {
         if (!Files.exists(groupDirectory)) {
-            return;
+            return new Result(false, false);
         }
         try (FileChannel channel = FileChannel.open(
                         groupDirectory.resolve("in_use.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -61,10 +68,13 @@ final class StorageRepair {
             if (lock == null) {
                 throw new ConfigurationException("Another coordinator is using " + groupDirectory);
             }
-            LogDirectory.deleteRecursively(groupDirectory.resolve("tmp"));
+            for (String name : discardEntries ? List.of("tmp", "current", "sm") : List.of("tmp")) {
+                LogDirectory.deleteRecursively(groupDirectory.resolve(name));
+            }
             StorageRepair repair = new StorageRepair(groupDirectory);
-            repair.repairSegments(repair.repairSnapshots());
+            long nextIndex = repair.repairSegments(repair.repairSnapshots());
             repair.repairMetadata();
+            return new Result(nextIndex > 0, repair.damaged);
         }
     }
 
@@ -78,12 +88,12 @@ final class StorageRepair {
                 continue;
             }
             if (matchesDigest(file.toFile())) {
-                latestIndex = Math.max(
-                        latestIndex,
-                        SnapshotStore.getTermIndexFromSnapshotFile(file.toFile())
-                                .getIndex());
+                TermIndex lastEntry = SnapshotStore.getTermIndexFromSnapshotFile(file.toFile());
+                latestIndex = Math.max(latestIndex, lastEntry.getIndex());
+                lastTerm = Math.max(lastTerm, lastEntry.getTerm());
             } else {
                 LOG.warn("Deleting {}, which does not match its digest", file);
+                damaged = true;
                 Files.delete(file);
             }
         }
@@ -99,7 +109,8 @@ final class StorageRepair {
         }
     }
 
-    private void repairSegments(long snapshotIndex) throws IOException {
+    /** Returns the index that follows the last intact entry. */
+    private long repairSegments(long snapshotIndex) throws IOException {
         List<SegmentFile> segments = listSegments();
         long nextIndex = snapshotIndex + 1;
         while (segments.size() > 1 && segments.get(1).startIndex() <= nextIndex) {
@@ -108,15 +119,17 @@ final class StorageRepair {
         for (SegmentFile segment : segments) {
             if (segment.startIndex() > nextIndex) {
                 LOG.warn("Deleting {}, because entry {} before it is missing", segment.path(), nextIndex);
+                damaged = true;
                 Files.delete(segment.path());
             } else {
                 nextIndex = repairSegment(segment, nextIndex);
             }
         }
+        return nextIndex;
     }
 
     /** Truncates the segment after its last intact entry, and returns the index that the log needs next. */
-    private static long repairSegment(SegmentFile segment, long nextIndex) throws IOException {
+    private long repairSegment(SegmentFile segment, long nextIndex) throws IOException {
         List<Integer> entrySizes = readEntrySizes(segment.path());
         long lastIndex = segment.startIndex() + entrySizes.size() - 1;
         if (lastIndex < nextIndex) {
@@ -135,7 +148,7 @@ final class StorageRepair {
     }
 
     /** Returns the stored size, with length and checksum, of each entry before the first damaged one. */
-    private static List<Integer> readEntrySizes(Path file) {
+    private List<Integer> readEntrySizes(Path file) {
         List<Integer> sizes = new ArrayList<>();
         try {
             LogSegment.readSegmentFile(
@@ -144,12 +157,16 @@ final class StorageRepair {
                     SizeInBytes.valueOf(RatisSettings.MAX_ENTRY_BYTES),
                     CorruptionPolicy.EXCEPTION,
                     null,
-                    entry -> sizes.add(CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES));
+                    entry -> {
+                        sizes.add(CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES);
+                        lastTerm = Math.max(lastTerm, entry.getTerm());
+                    });
         } catch (FileNotFoundException e) {
             // A file that cannot be opened, as with wrong permissions, may be intact.
             throw new UncheckedIOException(e);
         } catch (IOException | RuntimeException e) {
             LOG.warn("Truncating {} after {} intact entries: {}", file, sizes.size(), e.toString());
+            damaged = true;
         }
         return sizes;
     }
@@ -171,25 +188,27 @@ final class StorageRepair {
 
     /**
      * Neither file has a checksum. The members come from the configuration, so their stored copy is never used. A wrong term or
-     * vote is harmless, because the {@link VoteGate} trusts neither.
+     * vote is harmless, because the {@link VoteGate} trusts neither, provided that the term is not below that of the last entry.
      */
     private void repairMetadata() throws IOException {
         Files.deleteIfExists(segmentDirectory.resolve("raft-meta.conf"));
         Path file = segmentDirectory.resolve("raft-meta");
         if (!isValidMetadata(file)) {
             LOG.warn("Resetting {}, which is missing or invalid", file);
-            Files.writeString(file, "term=0\nvotedFor=\n");
+            Files.writeString(file, "term=" + lastTerm + "\nvotedFor=\n");
         }
         FileSync.sync(segmentDirectory);
     }
 
-    private static boolean isValidMetadata(Path file) {
+    private boolean isValidMetadata(Path file) {
         Properties metadata = new Properties();
         try (InputStream input = Files.newInputStream(file)) {
             metadata.load(input);
         } catch (IOException | IllegalArgumentException unreadable) {
             return false;
         }
-        return metadata.getProperty("term", "").matches("\\d{1,18}") && metadata.containsKey("votedFor");
+        return metadata.getProperty("term", "").matches("\\d{1,18}")
+                && Long.parseLong(metadata.getProperty("term")) >= lastTerm
+                && metadata.containsKey("votedFor");
     }
 }

@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.log;
 
 import dev.bobbin.coordinator.log.RaftMessage.MemberState;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -13,10 +14,11 @@ import org.apache.ratis.server.protocol.TermIndex;
  * lost votes and acknowledged entries. Each vote and acknowledgement went to a peer, which recorded the term and the
  * entries first. So it acts as if it had the highest term and the most recent log of all members.
  *
+ * @param logId the log that the member continues, or {@link LogIdentity#NONE} in a new cluster
  * @param term the member may already have voted in this term or an earlier one
  * @param lastEntry it may have acknowledged entries up to this one
  */
-record VoteGate(long term, TermIndex lastEntry) {
+record VoteGate(long logId, long term, TermIndex lastEntry) {
     /**
      * Returns the gate, or empty if {@code peers} are too few to bound the term and the entries that this member may have lost.
      *
@@ -25,6 +27,35 @@ record VoteGate(long term, TermIndex lastEntry) {
      */
     static Optional<VoteGate> create(
             MemberState self, Collection<MemberState> peers, int peerCount, boolean recoveryRequested) {
+        return selectLogId(self, peers)
+                .flatMap(logId -> createForLog(
+                        logId,
+                        self,
+                        peers.stream()
+                                .map(peer -> LogIdentity.isForeign(logId, peer.logId()) ? MemberState.EMPTY : peer)
+                                .toList(),
+                        peerCount,
+                        recoveryRequested));
+    }
+
+    /** Returns the only log that the members have, or else the one of a majority. It is empty if that is not this member's. */
+    private static Optional<Long> selectLogId(MemberState self, Collection<MemberState> peers) {
+        List<Long> logIds = Stream.concat(Stream.of(self), peers.stream())
+                .map(MemberState::logId)
+                .filter(logId -> logId != LogIdentity.NONE)
+                .toList();
+        if (logIds.isEmpty()) {
+            return Optional.of(LogIdentity.NONE);
+        }
+        return logIds.stream()
+                .filter(logId -> 2 * Collections.frequency(logIds, logId) > logIds.size()
+                        && !LogIdentity.isForeign(logId, self.logId()))
+                .findFirst();
+    }
+
+    /** @param peers those with another log appear as empty, since their disks hold nothing of this one */
+    private static Optional<VoteGate> createForLog(
+            long logId, MemberState self, Collection<MemberState> peers, int peerCount, boolean recoveryRequested) {
         boolean sufficient = peers.stream().anyMatch(MemberState::confirmedLeader)
                 || (peers.size() == peerCount && !hasLostMajority(self, peers))
                 || (recoveryRequested && 2 * (peers.size() + 1) > peerCount + 1);
@@ -34,6 +65,7 @@ record VoteGate(long term, TermIndex lastEntry) {
         List<MemberState> members =
                 Stream.concat(Stream.of(self), peers.stream()).toList();
         return Optional.of(new VoteGate(
+                logId,
                 members.stream().mapToLong(MemberState::term).max().orElseThrow(),
                 members.stream()
                         .map(member -> TermIndex.valueOf(member.lastTerm(), member.lastIndex()))
@@ -49,7 +81,7 @@ record VoteGate(long term, TermIndex lastEntry) {
                         .count();
         return self.isEmpty()
                 && 2 * wipedCount > peers.size() + 1
-                && !peers.stream().allMatch(MemberState::isEmpty);
+                && !peers.stream().allMatch(peer -> peer.isEmpty() || peer.logId() == LogIdentity.NONE);
     }
 
     /** Applies to the votes that the member grants, and to the one that it gives itself as a candidate. */

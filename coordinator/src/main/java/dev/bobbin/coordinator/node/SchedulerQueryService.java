@@ -100,8 +100,13 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public void markResultRead(QueryId queryId) {
-        notifyLeader(requests -> requests.markResultRead(queryId));
+    public CompletableFuture<QueryStatus> openReader(QueryId queryId) {
+        return callLeader(requests -> requests.openReader(queryId));
+    }
+
+    @Override
+    public void closeReader(QueryId queryId, boolean fullyRead) {
+        notifyLeader(requests -> requests.closeReader(queryId, fullyRead));
     }
 
     @Override

@@ -16,6 +16,8 @@ import dev.bobbin.coordinator.state.LogRecord.QueryFinished;
 import dev.bobbin.coordinator.state.LogRecord.QueryRecord;
 import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
 import dev.bobbin.coordinator.state.LogRecord.QueryStarted;
+import dev.bobbin.coordinator.state.LogRecord.ReaderClosed;
+import dev.bobbin.coordinator.state.LogRecord.ReaderOpened;
 import dev.bobbin.coordinator.state.LogRecord.ReplicaAdded;
 import dev.bobbin.coordinator.state.LogRecord.ReplicasRemoved;
 import dev.bobbin.coordinator.state.LogRecord.ResultReleased;
@@ -64,6 +66,7 @@ public final class ClusterState {
 
     /** An immutable copy, which shares the state's immutable parts. */
     public record Snapshot(
+            long logId,
             long sequence,
             long epochMillis,
             @Nullable LeaderElected leader,
@@ -85,6 +88,7 @@ public final class ClusterState {
     private final SortedSet<String> drainingNodeIds = new TreeSet<>();
     private final List<Chunk> chunks = new ArrayList<>();
     private @Nullable LeaderElected leader;
+    private long logId;
     private long sequence;
     private long latestEpochMillis;
     private long historyTaskCount;
@@ -92,6 +96,7 @@ public final class ClusterState {
     public ClusterState() {}
 
     public ClusterState(Snapshot snapshot) {
+        logId = snapshot.logId();
         sequence = snapshot.sequence();
         latestEpochMillis = snapshot.epochMillis();
         leader = snapshot.leader();
@@ -106,6 +111,7 @@ public final class ClusterState {
 
     public Snapshot createSnapshot() {
         return new Snapshot(
+                logId,
                 sequence,
                 latestEpochMillis,
                 leader,
@@ -119,7 +125,9 @@ public final class ClusterState {
     }
 
     public EntryEffects apply(LogEntry entry) {
-        sequence++;
+        if (sequence++ == 0) {
+            logId = entry.epochMillis();
+        }
         latestEpochMillis = entry.epochMillis();
         EntryEffects effects = new EntryEffects();
         TaskTransitions transitions = new TaskTransitions(spoolNodes, sequence, entry.epochMillis(), effects);
@@ -136,6 +144,11 @@ public final class ClusterState {
             }
         }
         return effects;
+    }
+
+    /** Returns the time of the first entry, which distinguishes this log from those of an emptied cluster with the same ID. */
+    public long getLogId() {
+        return logId;
     }
 
     /** Returns the number of entries applied. */
@@ -277,6 +290,9 @@ public final class ClusterState {
             case ChangeCleanedUp(QueryId queryId) -> findQuery(queryId).ifPresent(Query::completeCleanUp);
             case ResultReleased released ->
                 findQuery(released.queryId()).ifPresent(query -> query.releaseResult(released.reason(), effects));
+            case ReaderOpened(QueryId queryId) -> findQuery(queryId).ifPresent(Query::openReader);
+            case ReaderClosed closed ->
+                findQuery(closed.queryId()).ifPresent(query -> query.closeReader(closed.fullyRead()));
             case QueryExpired(QueryId queryId) ->
                 findQuery(queryId).filter(Query::canExpire).ifPresent(query -> expireQuery(query, effects));
             case TaskCommitted(AttemptSummary attempt, SavedObject output) ->

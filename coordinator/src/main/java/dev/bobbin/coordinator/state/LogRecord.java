@@ -115,6 +115,12 @@ public sealed interface LogRecord {
     /** Frees the spooled result of a finished query. A request for a page then fails with {@code reason}. */
     record ResultReleased(QueryId queryId, Failure reason) implements QueryRecord {}
 
+    /** A further client has attached to the query. */
+    record ReaderOpened(QueryId queryId) implements QueryRecord {}
+
+    /** @param fullyRead whether the client was sent the successful end of the result */
+    record ReaderClosed(QueryId queryId, boolean fullyRead) implements QueryRecord {}
+
     /** Removes an ended query, unless its change awaits clean-up. */
     record QueryExpired(QueryId queryId) implements QueryRecord {}
 

@@ -60,6 +60,7 @@ public final class Query {
             @Nullable Change change,
             @Nullable Outcome outcome,
             Resumption resumption,
+            Delivery delivery,
             @Nullable Failure resultReleaseReason) {}
 
     private static final Step NO_STEP = new Step(-1, 0, null, List.of(), new byte[0], List.of(), 0);
@@ -76,6 +77,7 @@ public final class Query {
     private @Nullable Change change;
     private @Nullable Outcome outcome;
     private Resumption resumption;
+    private Delivery delivery;
     private @Nullable Failure resultReleaseReason;
 
     Query(QueryRegistered registration, long epochMillis) {
@@ -92,6 +94,7 @@ public final class Query {
                 null,
                 null,
                 Resumption.COMPLETE,
+                Delivery.INITIAL,
                 null));
     }
 
@@ -107,6 +110,7 @@ public final class Query {
         change = snapshot.change();
         outcome = snapshot.outcome();
         resumption = snapshot.resumption();
+        delivery = snapshot.delivery();
         resultReleaseReason = snapshot.resultReleaseReason();
         snapshot.stages().forEach(stage -> stages.add(new StageState(stage)));
     }
@@ -200,6 +204,10 @@ public final class Query {
         return outcome != null;
     }
 
+    public boolean hasFailed() {
+        return outcome != null && outcome.failure() != null;
+    }
+
     public @Nullable Change getChange() {
         return change;
     }
@@ -285,7 +293,22 @@ public final class Query {
         return Optional.ofNullable(resultReleaseReason);
     }
 
+    public Delivery getDelivery() {
+        return delivery;
+    }
+
+    void openReader() {
+        delivery = delivery.withReaderOpened();
+    }
+
+    void closeReader(boolean fullyRead) {
+        delivery = delivery.withReaderClosed(fullyRead);
+    }
+
     void releaseResult(Failure reason, EntryEffects effects) {
+        if (hasEnded()) {
+            delivery = delivery.withRelease();
+        }
         if (hasEnded() && !stages.isEmpty() && stages.getLast().isNeeded()) {
             resultReleaseReason = reason;
             stages.getLast().release(effects);
@@ -512,6 +535,7 @@ public final class Query {
                 change,
                 outcome,
                 resumption,
+                delivery,
                 resultReleaseReason);
     }
 }

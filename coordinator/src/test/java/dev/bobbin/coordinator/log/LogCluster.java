@@ -95,6 +95,9 @@ final class LogCluster implements AutoCloseable {
     }
 
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+    /** The time of new entries, which becomes the ID of a new log. */
+    long epochMillis = 1;
+
     private final Path root;
     private final Map<String, String> overrides;
     private final List<Integer> ports = TestSupport.findFreePorts(MEMBER_COUNT);
@@ -182,8 +185,8 @@ final class LogCluster implements AutoCloseable {
                     "a member leads", () -> findLeader().map(leaders::add).isPresent());
             Member leader = leaders.getFirst();
             long term = leader.leadingTerm;
-            leader.log.append(
-                    new LogEntry(term, 1, List.of(new WorkerJoined(new WorkerInfo(name, "rack", "host", 1, 1, 1)))));
+            leader.log.append(new LogEntry(
+                    term, epochMillis, List.of(new WorkerJoined(new WorkerInfo(name, "rack", "host", 1, 1, 1)))));
             TestSupport.waitUntil(
                     name + " is committed or the term ends",
                     () -> leader.hasName(name) || leader.leadingTerm != term || term < 0);

@@ -245,6 +245,79 @@ class RaftLogTest {
     }
 
     @Test
+    void recoveryRequestIsDiscardedByAMemberThatNeedsNone() throws IOException {
+        LogDirectory logDirectory = LogDirectory.from(cluster.createConfiguration(firstFollower));
+        logDirectory.requestRecovery();
+
+        waitUntil("the request to be discarded", () -> !Files.exists(logDirectory.getRecoveryFile()));
+    }
+
+    @Test
+    void recoveryRequestDoesNotCoverLaterDamage() throws IOException {
+        cluster.stop(0, 1, 2);
+        LogDirectory logDirectory = LogDirectory.from(cluster.createConfiguration(0));
+        logDirectory.requestRecovery();
+        Files.writeString(logDirectory.root().resolve("format"), "");
+
+        cluster.start(0);
+
+        assertThat(logDirectory.getRecoveryFile()).doesNotExist();
+    }
+
+    /** Ratis replaces the file with an empty one if it writes a new term to a full disk. */
+    @Test
+    void termsKeepRisingAfterEveryMemberHasLostItsStoredTerm() throws IOException {
+        long term = raiseTerm(3);
+        cluster.stop(0, 1, 2);
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path file : paths.filter(path -> path.endsWith("raft-meta")).toList()) {
+                Files.writeString(file, "");
+            }
+        }
+
+        cluster.start(0, 1, 2);
+
+        assertThat(cluster.commitName("last").leadingTerm).isGreaterThan(term);
+    }
+
+    @Test
+    void logFromBeforeTheClusterWasEmptiedIsReplacedDespiteItsHigherTerm() throws IOException {
+        raiseTerm(6);
+        cluster.stop(0, 1, 2);
+        cluster.epochMillis++;
+        for (int index : List.of(1, 2)) {
+            cluster.wipe(index);
+            LogDirectory.from(cluster.createConfiguration(index)).requestRecovery();
+        }
+        cluster.start(1, 2);
+        cluster.commitName("new");
+        cluster.commitName("acknowledged");
+        cluster.stop(1, 2);
+
+        cluster.start(0, 1, 2);
+        assertThat(cluster.commitName("last").getNames()).containsOnly("new", "acknowledged", "last");
+        awaitReplacedLog(0, "last");
+        assertThat(cluster.getMember(0).getNames()).containsOnly("new", "acknowledged", "last");
+    }
+
+    @Test
+    void memberThatReturnsAfterARecoveryGivesUpItsDivergedLog() throws IOException {
+        cluster.stop(secondFollower);
+        cluster.commitName("lost");
+        cluster.stop(leaderIndex, firstFollower);
+        cluster.wipe(firstFollower);
+        LogDirectory.from(cluster.createConfiguration(firstFollower)).requestRecovery();
+        LogDirectory.from(cluster.createConfiguration(secondFollower)).requestRecovery();
+        cluster.start(firstFollower, secondFollower);
+        cluster.commitName("new");
+
+        cluster.start(leaderIndex);
+        awaitReplacedLog(leaderIndex, "new");
+
+        assertThat(cluster.getMember(leaderIndex).getNames()).containsOnly("first", "new");
+    }
+
+    @Test
     void directoryOfAnotherMemberIsRefused() {
         LogDirectory logDirectory = LogDirectory.from(cluster.createConfiguration(0));
 
@@ -264,6 +337,31 @@ class RaftLogTest {
 
         Files.writeString(marker.path(), "log format 1, cluster c1, member 0\n");
         assertThatThrownBy(() -> logDirectory.claim("c1", 0)).hasMessageContaining("log version 1, expected");
+    }
+
+    /** Returns a term of at least {@code minTerm} in which all members have an entry. */
+    private long raiseTerm(long minTerm) {
+        for (int round = 0; ; round++) {
+            long previousTerm = cluster.commitName("before" + round).leadingTerm;
+            Member leader = cluster.commitName("after" + round);
+            if (previousTerm >= minTerm) {
+                waitForName("after" + round, 0, 1, 2);
+                return previousTerm;
+            }
+            long term = leader.leadingTerm;
+            leader.log.stepDown();
+            waitUntil("the step-down", () -> term < 0 || leader.leadingTerm != term);
+        }
+    }
+
+    /** Restarts the member once it has found its log obsolete, and waits until it has the name. */
+    private void awaitReplacedLog(int index, String name) throws IOException {
+        waitUntil("member " + index + " to give up its log", () -> !cluster.fatalErrors.isEmpty());
+        cluster.stop(index);
+        assertThat(cluster.fatalErrors).allMatch(error -> error.getMessage().contains("have replaced the log"));
+        cluster.fatalErrors.clear();
+        cluster.start(index);
+        waitForName(name, index);
     }
 
     private void commitManyNames() {

@@ -8,9 +8,10 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class VoteGateTest {
-    private static final MemberState OLD_DISK = new MemberState(2, 2, 10, false, false);
-    private static final MemberState LONGEST_LOG = new MemberState(5, 5, 40, true, false);
-    private static final MemberState HIGHEST_TERM = new MemberState(6, 4, 50, true, false);
+    private static final long LOG_ID = 100;
+    private static final MemberState OLD_DISK = new MemberState(LOG_ID, 2, 2, 10, false, false);
+    private static final MemberState LONGEST_LOG = new MemberState(LOG_ID, 5, 5, 40, true, false);
+    private static final MemberState HIGHEST_TERM = new MemberState(LOG_ID, 6, 4, 50, true, false);
 
     @Test
     void memberActsAsIfItHadTheHighestTermAndTheMostRecentLog() {
@@ -27,12 +28,25 @@ class VoteGateTest {
 
     @Test
     void onePeerSufficesOnlyAsAConfirmedLeaderOrAfterTheRecoveryCommand() {
-        MemberState confirmedLeader = new MemberState(5, 5, 41, true, true);
+        MemberState confirmedLeader = new MemberState(LOG_ID, 5, 5, 41, true, true);
 
         assertThat(VoteGate.create(OLD_DISK, List.of(LONGEST_LOG), 2, false)).isEmpty();
         assertThat(VoteGate.create(OLD_DISK, List.of(confirmedLeader), 2, false))
                 .isPresent();
         assertThat(VoteGate.create(OLD_DISK, List.of(LONGEST_LOG), 2, true)).isPresent();
         assertThat(VoteGate.create(OLD_DISK, List.of(), 2, true)).isEmpty();
+    }
+
+    @Test
+    void memberOfAnotherLogCountsAsEmptyAndGetsNoGate() {
+        MemberState foreign = new MemberState(LOG_ID - 1, 9, 9, 900, false, false);
+
+        assertThat(VoteGate.create(OLD_DISK, List.of(LONGEST_LOG, foreign), 2, false))
+                .contains(new VoteGate(LOG_ID, 5, TermIndex.valueOf(5, 40)));
+        assertThat(VoteGate.create(foreign, List.of(LONGEST_LOG, OLD_DISK), 2, true))
+                .isEmpty();
+        assertThat(VoteGate.create(MemberState.EMPTY, List.of(LONGEST_LOG, foreign), 2, true))
+                .isEmpty();
+        assertThat(VoteGate.create(OLD_DISK, List.of(foreign), 2, true)).isEmpty();
     }
 }

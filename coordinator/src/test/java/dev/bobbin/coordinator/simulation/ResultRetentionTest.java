@@ -108,20 +108,7 @@ class ResultRetentionTest {
     void unreadDetachedResultStaysForItsRetentionEvenWhenSpaceIsShort() {
         options.properties.put("query.detached-result-retention", "20m");
         SimulatedCluster cluster = SimulatedCluster.start(options);
-        Session session = new Session(
-                "holder",
-                null,
-                null,
-                null,
-                "UTC",
-                "en-US",
-                Map.of("detached", "true"),
-                Map.of(),
-                null,
-                List.of(),
-                List.of(),
-                0,
-                0);
+        Session session = createDetachedSession();
         SimulatedClient holder = createResult(cluster, session, 260, true);
         cluster.events.runFor(16 * 60_000);
 
@@ -131,6 +118,18 @@ class ResultRetentionTest {
 
         cluster.events.runFor(21 * 60_000);
         assertThat(cluster.spoolNodes).allMatch(node -> node.usedBytes == 0);
+    }
+
+    @Test
+    void detachedResultThatWasReadIsFreedAfterAFailover() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient holder = createResult(cluster, createDetachedSession(), 260, false);
+        cluster.events.runFor(1000);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(130_000);
+
+        assertThat(createResult(cluster, "other", 100, false).failure).isNull();
+        assertThat(findPageErrorName(cluster, holder)).contains("RESULT_EVICTED");
     }
 
     @Test
@@ -246,5 +245,22 @@ class ResultRetentionTest {
         return page.isCompletedExceptionally()
                 ? Optional.of(Failure.from(page.exceptionNow()).name())
                 : Optional.empty();
+    }
+
+    private static Session createDetachedSession() {
+        return new Session(
+                "holder",
+                null,
+                null,
+                null,
+                "UTC",
+                "en-US",
+                Map.of("detached", "true"),
+                Map.of(),
+                null,
+                List.of(),
+                List.of(),
+                0,
+                0);
     }
 }

@@ -89,14 +89,17 @@ class SharingTest {
 
     @Test
     void shortQueryDoesNotWaitBehindSmallTasksThatComputeForLong() {
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        for (int index = 0; index < 4; index++) {
-            cluster.submit(QuerySpec.createChain(1, 100, 60_000), createSession("batch"));
-            cluster.events.runFor(2000);
-        }
+        for (int seed = 1; seed <= 30; seed++) {
+            SimulatedCluster cluster = SimulatedCluster.start(options, seed);
+            for (int index = 0; index < 4; index++) {
+                cluster.submit(QuerySpec.createChain(1, 100, 60_000), createSession("batch"));
+                cluster.events.runFor(2000);
+            }
 
-        assertThat(cluster.runUntilDone(cluster.submit(QuerySpec.createChain(3, 8, 50))))
-                .isLessThan(500);
+            assertThat(cluster.measureQueryMillis(cluster.submit(QuerySpec.createChain(3, 8, 50))))
+                    .as("seed %d", seed)
+                    .isLessThan(350);
+        }
     }
 
     @Test

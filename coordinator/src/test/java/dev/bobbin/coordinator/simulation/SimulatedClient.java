@@ -88,7 +88,8 @@ final class SimulatedClient {
     private void readPage(int pageIndex) {
         if (pageIndex == status.result().pageCount()) {
             target.schedule(
-                    0, () -> target.coordinator.findRequests().ifPresent(requests -> requests.markResultRead(queryId)));
+                    0,
+                    () -> target.coordinator.findRequests().ifPresent(requests -> requests.closeReader(queryId, true)));
             finish(null);
             return;
         }

@@ -68,7 +68,11 @@ final class SimulatedCluster {
 
     /** Returns a cluster whose nodes have all registered. */
     static SimulatedCluster start(ClusterOptions options) {
-        SimulatedCluster cluster = new SimulatedCluster(new EventQueue(1), options);
+        return start(options, 1);
+    }
+
+    static SimulatedCluster start(ClusterOptions options, int seed) {
+        SimulatedCluster cluster = new SimulatedCluster(new EventQueue(seed), options);
         cluster.events.runFor(1000);
         return cluster;
     }
@@ -92,6 +96,12 @@ final class SimulatedCluster {
 
     long runUntilDone(SimulatedClient client) {
         return events.runUntil("a query", TIMEOUT_MILLIS, client::isDone);
+    }
+
+    /** Returns the time from the registration to the end. It excludes the client's random search for the leader. */
+    long measureQueryMillis(SimulatedClient client) {
+        events.runUntil("the registration", TIMEOUT_MILLIS, () -> client.queryId != null);
+        return runUntilDone(client);
     }
 
     ClientRequests getLeaderRequests() {

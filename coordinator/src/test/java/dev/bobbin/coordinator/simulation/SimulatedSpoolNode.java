@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.simulation;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.rpc.NodeAddress;
+import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolControlMessage.Command;
@@ -14,10 +15,12 @@ import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
 import dev.bobbin.spool.node.ReplicaCatalog;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,9 +79,11 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     /** Whether task output fails to be written, although the node looks healthy. */
     boolean failsWrites;
 
+    final Set<AttemptId> scrubbedObjectIds = new HashSet<>();
+
     private final List<Link<SpoolControlMessage>> controlLinks = new ArrayList<>();
     private ReplicaCatalog<Replica> catalog;
-    private long savedTerm;
+    LogPosition savedPosition;
     private long busyUntilMillis;
     private long highestTerm;
     private Command currentCommand;
@@ -99,13 +104,13 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
 
     void wipeDisk() {
         disk = new Disk(events.random.nextLong(), new LinkedHashMap<>());
-        savedTerm = 0;
+        savedPosition = LogPosition.INITIAL;
     }
 
     @Override
     void onStart() {
-        catalog = new ReplicaCatalog<>(getEndpoint(), savedTerm, this);
-        highestTerm = savedTerm;
+        catalog = new ReplicaCatalog<>(getEndpoint(), savedPosition, this);
+        highestTerm = savedPosition.term();
         usedBytes = 0;
         disk.objects().forEach((attemptId, object) -> {
             Replica replica = new Replica(attemptId, object);
@@ -195,8 +200,13 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     }
 
     @Override
-    public void saveTerm(long term) {
-        savedTerm = term;
+    public void saveLogPosition(LogPosition position) {
+        savedPosition = position;
+    }
+
+    @Override
+    public void startScrub(List<AttemptId> objectIds) {
+        scrubbedObjectIds.addAll(objectIds);
     }
 
     private void syncReplica(Replica replica) {
@@ -205,7 +215,10 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     }
 
     private void handleCommand(Command command, Link<SpoolControlMessage> link) {
-        highestTerm = Math.max(highestTerm, command.term());
+        highestTerm =
+                command instanceof SpoolControlMessage.ReplaceLog replace && replace.logId() > savedPosition.logId()
+                        ? command.term()
+                        : Math.max(highestTerm, command.term());
         currentCommand = command;
         catalog.handleCommand(
                 cluster.options.bug == InsertedBug.NO_TERM_FENCE ? raiseTerm(command) : command, report -> {

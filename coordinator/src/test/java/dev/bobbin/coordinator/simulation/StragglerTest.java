@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Speculation and restarts for slow attempts. All times are simulated, so they are exact. */
 class StragglerTest {
+
     private static final int SEED_COUNT = 20;
 
     private final ClusterOptions options = new ClusterOptions();
@@ -64,21 +65,27 @@ class StragglerTest {
 
     @Test
     void stragglerOfAShortStageIsDuplicatedEarlyWhileThreadsAreIdle() {
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        cluster.workers.getFirst().slowdown = 100;
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            SimulatedCluster cluster = SimulatedCluster.start(options, seed);
+            cluster.workers.getFirst().slowdown = 100;
 
-        assertThat(cluster.runUntilDone(cluster.submit(QuerySpec.createChain(1, 4, 20))))
-                .isLessThan(200);
+            assertThat(cluster.measureQueryMillis(cluster.submit(QuerySpec.createChain(1, 4, 20))))
+                    .as("seed %d", seed)
+                    .isLessThan(150);
+        }
     }
 
     @Test
     void tailOfAShortStageWaitsNeitherForDeferredCommitsNorForTheTick() {
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        long healthyMillis = cluster.runUntilDone(cluster.submit(QuerySpec.createChain(1, 4, 10)));
-        cluster.workers.getFirst().slowdown = 100;
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            SimulatedCluster cluster = SimulatedCluster.start(options, seed);
+            long healthyMillis = measureShortStageMillis(cluster);
+            cluster.workers.getFirst().slowdown = 100;
 
-        assertThat(cluster.runUntilDone(cluster.submit(QuerySpec.createChain(1, 4, 10))) - healthyMillis)
-                .isBetween(10L, 80L);
+            assertThat(measureShortStageMillis(cluster) - healthyMillis)
+                    .as("seed %d", seed)
+                    .isBetween(10L, 80L);
+        }
     }
 
     @Test
@@ -191,5 +198,12 @@ class StragglerTest {
         assertThat(client.failure).isNull();
         assertThat(client.status.statistics().recomputedTaskCount()).isZero();
         return client.status.statistics().elapsedMillis();
+    }
+
+    /** Returns the time from the first attempt to the end of a query of four short tasks. */
+    private static long measureShortStageMillis(SimulatedCluster cluster) {
+        cluster.startedAttempts.clear();
+        cluster.runUntilDone(cluster.submit(QuerySpec.createChain(1, 4, 10)));
+        return cluster.events.getMillis() - cluster.startedAttempts.getFirst().millis();
     }
 }

@@ -19,11 +19,11 @@ public enum Format {
     LOG(4),
     /** Plans, splits and the other records that log entries and messages carry as bytes. */
     PLAN(4),
-    WORKER_CONTROL(3),
-    SPOOL_CONTROL(3),
+    WORKER_CONTROL(4),
+    SPOOL_CONTROL(4),
     SPOOL_DATA(3),
     /** The files of a spool node. */
-    SPOOL_STORAGE(3),
+    SPOOL_STORAGE(4),
     PARTITION_HASH(3),
     BLOCK_ENCODING(3),
     AGGREGATE_STATE(3);

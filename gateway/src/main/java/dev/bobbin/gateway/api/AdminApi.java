@@ -33,14 +33,15 @@ public final class AdminApi {
 
     public void addTo(ApiRoutes routes) {
         String cluster = "/clusters/{clusterId}";
-        routes.addForUsers("GET", "/clusters", (_, _) -> {
+        routes.addForUsers("GET", "/clusters", (_, principal) -> {
             settings.reloadIfAvailable();
-            return HttpReply.ofJson(
-                    clusters.getAll().stream().map(ClusterView::of).toList());
+            return HttpReply.ofJson(clusters.getAll().stream()
+                    .map(listed -> ClusterView.of(listed, principal.admin()))
+                    .toList());
         });
-        routes.addForUsers("GET", cluster, (call, _) -> {
+        routes.addForUsers("GET", cluster, (call, principal) -> {
             settings.reloadIfAvailable();
-            return HttpReply.ofJson(ClusterView.of(getCluster(call)));
+            return HttpReply.ofJson(ClusterView.of(getCluster(call), principal.admin()));
         });
         routes.addForUsers(
                 "GET",
@@ -81,7 +82,7 @@ public final class AdminApi {
     private HttpReply saveCluster(ClusterDefinition definition) {
         store.saveCluster(definition);
         settings.reload();
-        return HttpReply.ofJson(ClusterView.of(getCluster(definition.id())));
+        return HttpReply.ofJson(ClusterView.of(getCluster(definition.id()), true));
     }
 
     private HttpReply removeCluster(HttpCall call) {
@@ -94,11 +95,11 @@ public final class AdminApi {
                 && !call.findQueryParameter("force").equals(Optional.of("true"))) {
             throw new HttpStatusException(
                     HttpStatus.CONFLICT_409,
-                    "Cluster %s is %s with %d live queries; drain it first, or force the removal"
+                    "Cluster %s is %s with %d live queries or unread results; drain it first, or force the removal"
                             .formatted(
                                     cluster.getId(),
                                     cluster.getState(),
-                                    cluster.getLiveQueries().getCount()));
+                                    cluster.listBlockingQueryIds().size()));
         }
         store.deleteCluster(cluster.getId());
         settings.reload();

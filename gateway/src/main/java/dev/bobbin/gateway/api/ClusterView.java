@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.api;
 
+import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.cluster.LeaderReport;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cluster in the admin API.
  *
+ * @param blockingQueryIds the queries that a drain waits for; null unless the cluster drains and an administrator asks
  * @param leader null while no leader answers
  * @param problems why each unusable coordinator is so
  */
@@ -21,9 +23,10 @@ public record ClusterView(
         int maxLiveQueries,
         Cluster.State state,
         int liveQueryCount,
+        @Nullable List<QueryId> blockingQueryIds,
         @Nullable LeaderReport leader,
         Map<URI, String> problems) {
-    static ClusterView of(Cluster cluster) {
+    static ClusterView of(Cluster cluster, boolean admin) {
         ClusterDefinition definition = cluster.getDefinition();
         return new ClusterView(
                 definition.id(),
@@ -32,6 +35,7 @@ public record ClusterView(
                 definition.maxLiveQueries(),
                 cluster.getState(),
                 cluster.getLiveQueries().getCount(),
+                admin && definition.isDraining() ? cluster.listBlockingQueryIds() : null,
                 cluster.getLeader().findReport().orElse(null),
                 cluster.getLeader().getProblems());
     }

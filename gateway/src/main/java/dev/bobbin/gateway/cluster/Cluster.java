@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** A gateway's connection to one cluster, and what it knows about that cluster's queries. */
@@ -31,7 +32,7 @@ public final class Cluster implements AutoCloseable {
     public enum State {
         ACTIVE,
         DRAINING,
-        /** It is draining and has no live query, so it can be stopped. */
+        /** It is draining and has no live query and no unread result, so it can be stopped. */
         DRAINED
     }
 
@@ -41,6 +42,8 @@ public final class Cluster implements AutoCloseable {
     private final PeriodicTask lister;
     private volatile ClusterDefinition definition;
     private volatile long listingRequestEpochMillis;
+    /** The queries of the latest listing that are live or have an unread result. */
+    private volatile List<QueryId> listedBlockingIds = List.of();
 
     // Only the thread of lister accesses these fields.
     private Map<QueryId, String> listedStates = Map.of();
@@ -97,7 +100,15 @@ public final class Cluster implements AutoCloseable {
         }
         boolean listedSinceDrain =
                 listingRequestEpochMillis > current.drainStartEpochMillis() + DRAIN_PROPAGATION_TIME.toMillis();
-        return listedSinceDrain && liveQueries.getCount() == 0 ? State.DRAINED : State.DRAINING;
+        return listedSinceDrain && listBlockingQueryIds().isEmpty() ? State.DRAINED : State.DRAINING;
+    }
+
+    /** Returns the queries that a drain waits for: the live ones, and those with an unread result. */
+    public List<QueryId> listBlockingQueryIds() {
+        return Stream.concat(liveQueries.getAll().stream().map(QuerySummary::queryId), listedBlockingIds.stream())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     private void listQueries() throws InterruptedException {
@@ -126,6 +137,10 @@ public final class Cluster implements AutoCloseable {
                 stateListener.accept(query);
             }
         }
+        listedBlockingIds = Stream.concat(
+                        listing.queries().stream().filter(QuerySummary::isLive).map(QuerySummary::queryId),
+                        Stream.ofNullable(listing.unreadQueryIds()).flatMap(List::stream))
+                .toList();
         liveQueries.replaceAll(listing.queries(), requestNanoTime);
         listedStates = states;
         listedTerm = report.get().term();

@@ -1,10 +1,16 @@
 package dev.bobbin.http.protocol;
 
+import dev.bobbin.core.id.QueryId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The body of {@code GET /v1/query?endedSince=EPOCH_MILLIS} on a leader: its live queries, and those that ended since then.
  *
  * @param epochMillis the leader's clock before it made the list
+ * @param unreadQueryIds the finished queries whose result a client may still need; null from a cluster of release 0.2.0 or earlier
  */
-public record QueryListing(long epochMillis, List<QuerySummary> queries) {}
+public record QueryListing(
+        long epochMillis,
+        List<QuerySummary> queries,
+        @Nullable List<QueryId> unreadQueryIds) {}

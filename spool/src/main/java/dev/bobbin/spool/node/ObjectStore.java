@@ -6,8 +6,10 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
 import dev.bobbin.spool.format.ObjectHeader;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -122,6 +124,7 @@ final class ObjectStore {
         try {
             return function.apply(replica);
         } catch (IOException e) {
+            catalog.recordDiskError();
             markLost(replica, e);
             throw DiskSpace.convertException(e);
         } catch (BobbinException e) {
@@ -134,17 +137,54 @@ final class ObjectStore {
 
     /** Checks every byte of a sealed replica, and reports it as lost if it is corrupt. */
     void verifyReplica(AttemptId attemptId) {
-        readReplica(attemptId, replica -> {
+        verifyReplica(getSealedReplica(attemptId));
+    }
+
+    /** Also checks the file's name and the stored header, which only the next start would read. */
+    void verifyReplica(StoredReplica sealed) {
+        readReplica(sealed, replica -> {
             try (Extent extent = replica.acquireExtent()) {
                 extent.verify(replica.getHeader());
+                if (Files.notExists(extent.segment().getPath())
+                        || !readHeader(extent.segment(), extent.position()).equals(Optional.of(replica.getHeader()))) {
+                    throw new BobbinException(
+                            SpoolErrorCode.SPOOL_REPLICA_CORRUPT,
+                            "%s is deleted, or has a damaged header at position %d"
+                                    .formatted(extent.segment().getPath(), extent.position()));
+                }
                 return replica;
             }
         });
     }
 
+    /** Compacts the shared segments. A replica that is corrupt or unreadable is reported as lost instead of being moved. */
+    void compactSegments() throws IOException {
+        sharedSegments.compact(this::tryReadBody);
+    }
+
+    private Optional<ByteBuf> tryReadBody(StoredReplica sealed) {
+        try {
+            return Optional.of(readReplica(sealed, replica -> {
+                try (Extent extent = replica.acquireExtent()) {
+                    ObjectHeader header = replica.getHeader();
+                    extent.verify(header);
+                    return extent.read(0, (int) header.sizeBytes() + header.getIndexBytes());
+                }
+            }));
+        } catch (BobbinException lostOrDeleted) {
+            return Optional.empty();
+        }
+    }
+
     private void markLost(StoredReplica replica, Exception cause) {
         LOG.warn("Discarding the replica of {}: {}", replica.getAttemptId(), cause.toString());
         corruptReplicaCount.incrementAndGet();
+        // Recovery stops at a damaged header or a hole, so no further object may be appended to the segment.
+        replica.tryAcquireExtent().ifPresent(extent -> {
+            try (extent) {
+                sharedSegments.retireSegment(extent.segment());
+            }
+        });
         catalog.markLost(replica);
     }
 

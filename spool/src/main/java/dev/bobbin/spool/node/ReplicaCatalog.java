@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage.Command;
 import dev.bobbin.spool.SpoolControlMessage.CopyFinished;
@@ -14,8 +15,10 @@ import dev.bobbin.spool.SpoolControlMessage.Heartbeat;
 import dev.bobbin.spool.SpoolControlMessage.Inventory;
 import dev.bobbin.spool.SpoolControlMessage.ListInventory;
 import dev.bobbin.spool.SpoolControlMessage.RecordLogSequence;
+import dev.bobbin.spool.SpoolControlMessage.ReplaceLog;
 import dev.bobbin.spool.SpoolControlMessage.ReplicaLost;
 import dev.bobbin.spool.SpoolControlMessage.Report;
+import dev.bobbin.spool.SpoolControlMessage.ScrubObjects;
 import dev.bobbin.spool.SpoolControlMessage.SetDraining;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
@@ -60,8 +63,10 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
         /** Starts to copy the object, and calls {@link #finishCopy} at the end. */
         void startCopy(SavedObject object);
 
-        /** Stores a higher term for the next start of the node. This method alone may block. */
-        void saveTerm(long term);
+        void startScrub(List<AttemptId> objectIds);
+
+        /** Stores a position with a new log ID or term for the next start of the node. This method alone may block. */
+        void saveLogPosition(LogPosition position);
     }
 
     private final SpoolEndpoint endpoint;
@@ -83,10 +88,7 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
     private final SequencedMap<QueryId, Set<AttemptId>> endedQueries = new LinkedHashMap<>();
 
     @GuardedBy("this")
-    private long term;
-
-    @GuardedBy("this")
-    private long logSequence;
+    private LogPosition position;
 
     @GuardedBy("this")
     private boolean draining;
@@ -94,8 +96,8 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
     @GuardedBy("this")
     private int consecutiveDiskErrorCount;
 
-    public ReplicaCatalog(SpoolEndpoint endpoint, long savedTerm, Environment environment) {
-        this.term = savedTerm;
+    public ReplicaCatalog(SpoolEndpoint endpoint, LogPosition savedPosition, Environment environment) {
+        this.position = savedPosition;
         this.endpoint = endpoint;
         this.environment = environment;
     }
@@ -133,7 +135,7 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
         consecutiveDiskErrorCount = 0;
     }
 
-    /** Counts a write that failed with an I/O error. After three in a row the node drains until it is restarted. */
+    /** Counts a read or write that failed with an I/O error. After three in a row the node drains until it is restarted. */
     public synchronized void recordDiskError() {
         consecutiveDiskErrorCount++;
     }
@@ -172,15 +174,12 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
 
     /** Runs a command unless its term is stale. {@code sender} receives the answer to {@link ListInventory}. */
     public synchronized void handleCommand(Command command, Consumer<Report> sender) {
-        if (command.term() < term) {
+        if (!updatePosition(command)) {
             return;
         }
-        if (command.term() > term) {
-            term = command.term();
-            environment.saveTerm(term);
-        }
         switch (command) {
-            case ListInventory _ -> sender.accept(new Inventory(endpoint, term, sealedReplicas.listAttemptIds()));
+            case ListInventory _ ->
+                sender.accept(new Inventory(endpoint, position.term(), sealedReplicas.listAttemptIds()));
             case DeleteObjects delete -> delete.objects().forEach(this::deleteObject);
             case EndQuery end -> endQuery(end.queryId(), end.retainedObjects());
             case CopyObject copy -> {
@@ -189,13 +188,19 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
                     environment.startCopy(copy.object());
                 }
             }
-            case RecordLogSequence position -> logSequence = Math.max(logSequence, position.logSequence());
+            case ScrubObjects scrub -> environment.startScrub(scrub.objects());
+            case RecordLogSequence _ -> {}
+            case ReplaceLog _ -> discardAllReplicas();
             case SetDraining drain -> draining = drain.draining();
         }
     }
 
+    public synchronized LogPosition getLogPosition() {
+        return position;
+    }
+
     public synchronized Heartbeat createHeartbeat(long capacityBytes, long usedBytes) {
-        return new Heartbeat(endpoint, term, logSequence, capacityBytes, usedBytes, openReplicas.size(), isDraining());
+        return new Heartbeat(endpoint, position, capacityBytes, usedBytes, openReplicas.size(), isDraining());
     }
 
     /** Returns the error for a write whose replica is no longer in the catalog. */
@@ -205,6 +210,38 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
                         SpoolErrorCode.SPOOL_WRITE_REFUSED,
                         "Object " + attemptId + " is deleted or its query has ended")
                 : new BobbinException(SpoolErrorCode.SPOOL_WRITE_FAILED, "The write of " + attemptId + " was aborted");
+    }
+
+    /** Returns false, and changes nothing, if the command is from an earlier term or from another log. */
+    @GuardedBy("this")
+    private boolean updatePosition(Command command) {
+        LogPosition previous = position;
+        if (command instanceof ReplaceLog replace) {
+            if (replace.logId() <= previous.logId()) {
+                return false;
+            }
+            position = new LogPosition(replace.logId(), replace.term(), 0);
+        } else if (command.term() < previous.term()) {
+            return false;
+        } else if (command instanceof RecordLogSequence recorded) {
+            if (previous.logId() != 0 && previous.logId() != recorded.logId()) {
+                return false;
+            }
+            position = new LogPosition(
+                    recorded.logId(), recorded.term(), Math.max(previous.sequence(), recorded.logSequence()));
+        } else {
+            position = new LogPosition(previous.logId(), command.term(), previous.sequence());
+        }
+        if (position.logId() != previous.logId() || position.term() != previous.term()) {
+            environment.saveLogPosition(position);
+        }
+        return true;
+    }
+
+    @GuardedBy("this")
+    private void discardAllReplicas() {
+        sealedReplicas.listAttemptIds().forEach(this::discardReplica);
+        openReplicas.listAttemptIds().forEach(this::discardReplica);
     }
 
     @GuardedBy("this")

@@ -3,14 +3,15 @@ package dev.bobbin.spool.node;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.spool.format.ObjectHeader;
 import io.netty.buffer.ByteBuf;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Appends small objects to one segment, so that they share a file and a sync, and compacts the older segments. */
@@ -47,8 +48,12 @@ final class SharedSegments {
         }
     }
 
-    /** Moves the replicas out of idle segments that are mostly deleted, which deletes those segments. */
-    void compact() throws IOException {
+    /**
+     * Moves the replicas out of idle segments that are mostly deleted, which deletes those segments.
+     *
+     * @param bodyReader returns a replica's verified blocks and index in a buffer that this method releases, or empty if it is gone
+     */
+    void compact(Function<StoredReplica, Optional<ByteBuf>> bodyReader) throws IOException {
         DiskSpace space = directory.getSpace();
         boolean spaceShort = space.getUsedBytes() > space.getCapacityBytes() / 2;
         for (Segment segment : directory.getSegments(SegmentDirectory.Kind.SHARED)) {
@@ -59,7 +64,7 @@ final class SharedSegments {
             boolean idle = segment.getIdleNanos() > compactionDelay.toNanos();
             if (2 * liveBytes < segment.getSizeBytes() && (idle || spaceShort)) {
                 retireSegment(segment);
-                moveReplicas(replicas);
+                moveReplicas(replicas, bodyReader);
             }
         }
         prepareSegment();
@@ -111,42 +116,45 @@ final class SharedSegments {
         }
     }
 
-    private synchronized void retireSegment(Segment segment) {
+    synchronized void retireSegment(Segment segment) {
         if (segment.equals(active)) {
             active = null;
             segment.release();
         }
     }
 
-    /** Copies the replicas to the active segment, and releases their old positions once the copies are synced. */
-    private void moveReplicas(List<StoredReplica> replicas) throws IOException {
+    /**
+     * Copies the replicas to the active segment, and releases their old positions once the copies are synced. That includes the copies
+     * before a failure, which each retry would otherwise append again.
+     */
+    private void moveReplicas(List<StoredReplica> replicas, Function<StoredReplica, Optional<ByteBuf>> bodyReader)
+            throws IOException {
         Map<StoredReplica, Extent> copies = new LinkedHashMap<>();
-        List<Extent> acquired = new ArrayList<>();
-        try {
+        try (Closeable _ = () -> publishCopies(copies)) {
             for (StoredReplica replica : replicas) {
-                Optional<Extent> source = replica.tryAcquireExtent();
-                if (source.isPresent()) {
-                    acquired.add(source.get());
-                    Extent copy = copyReplica(replica.getHeader(), source.get());
-                    acquired.add(copy);
-                    copies.put(replica, copy);
+                Optional<ByteBuf> body = bodyReader.apply(replica);
+                if (body.isPresent()) {
+                    try {
+                        copies.put(
+                                replica,
+                                appendObject(
+                                        replica.getHeader(), body.get().nioBuffer(), DiskSpace.Purpose.MAINTENANCE));
+                    } finally {
+                        body.get().release();
+                    }
                 }
             }
+        }
+    }
+
+    private void publishCopies(Map<StoredReplica, Extent> copies) throws IOException {
+        try {
             for (Map.Entry<StoredReplica, Extent> copy : copies.entrySet()) {
                 syncSegment(copy.getValue().segment());
                 copy.getKey().moveTo(copy.getValue());
             }
         } finally {
-            acquired.forEach(Extent::close);
-        }
-    }
-
-    private Extent copyReplica(ObjectHeader header, Extent source) throws IOException {
-        ByteBuf body = source.read(0, (int) header.sizeBytes() + header.getIndexBytes());
-        try {
-            return appendObject(header, body.nioBuffer(), DiskSpace.Purpose.MAINTENANCE);
-        } finally {
-            body.release();
+            copies.values().forEach(Extent::close);
         }
     }
 }

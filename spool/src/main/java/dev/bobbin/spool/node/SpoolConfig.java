@@ -12,10 +12,12 @@ public final class SpoolConfig {
             "Most bytes that the node stores. Without it, the limit is the file system's free space.");
     public static final ConfigKey<Long> REPAIR_RATE = ConfigKey.ofSize(
             "spool.repair-rate", "100MB", "Most bytes a second that the node copies to replace lost replicas.");
+    public static final ConfigKey<Long> SCRUB_RATE = ConfigKey.ofSize(
+            "spool.scrub-rate", "10MB", "Most bytes a second that the node reads to verify retained results.");
     public static final ConfigKey<Duration> COMPACTION_DELAY = ConfigKey.ofDuration(
             "spool.compaction-delay", "10s", "Time without a write after which a mostly deleted segment is compacted.");
 
-    public static final List<ConfigKey<?>> KEYS = List.of(CAPACITY, REPAIR_RATE, COMPACTION_DELAY);
+    public static final List<ConfigKey<?>> KEYS = List.of(CAPACITY, REPAIR_RATE, SCRUB_RATE, COMPACTION_DELAY);
 
     private SpoolConfig() {}
 }

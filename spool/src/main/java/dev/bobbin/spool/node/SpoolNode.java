@@ -6,10 +6,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.io.Closer;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
+import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.http.MonitoringServer;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
+import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolControlMessage.Heartbeat;
@@ -47,6 +49,7 @@ public final class SpoolNode implements AutoCloseable {
     private final NodeMetadata metadata;
     private final ObjectStore store;
     private final ReplicaCopier copier;
+    private final ReplicaScrubber scrubber;
     private final Executor repairExecutor;
     private final CoordinatorLinks coordinators;
 
@@ -90,18 +93,19 @@ public final class SpoolNode implements AutoCloseable {
         NodeAddress address = dataTransport.listen(configuration.get(NodeConfig.RPC_PORT), services);
         SpoolEndpoint endpoint = new SpoolEndpoint(
                 configuration.get(NodeConfig.ID),
-                metadata.loadIncarnation(),
+                metadata.loadIncarnation(configuration.get(NodeConfig.CLUSTER)),
                 configuration.get(NodeConfig.RACK),
                 address);
         store = new ObjectStore(
                 configuration,
                 endpoint,
                 directory,
-                new ReplicaCatalog<>(endpoint, metadata.loadTerm(), new CatalogEnvironment()),
+                new ReplicaCatalog<>(endpoint, metadata.loadLogPosition(), new CatalogEnvironment()),
                 syncExecutor);
         copier = new ReplicaCopier(
                 new SpoolConnections(dataTransport, SpoolDataMessage.READ_PROTOCOL),
                 configuration.get(SpoolConfig.REPAIR_RATE));
+        scrubber = new ReplicaScrubber(store, configuration.get(SpoolConfig.SCRUB_RATE));
         coordinators = new CoordinatorLinks(store.getCatalog(), directory.getSpace());
         store.recover();
         ReadHandler readHandler = new ReadHandler(store, readExecutor);
@@ -119,10 +123,10 @@ public final class SpoolNode implements AutoCloseable {
                         HEARTBEAT_INTERVAL_MILLIS,
                         HEARTBEAT_INTERVAL_MILLIS,
                         MILLISECONDS);
-        ScheduledExecutorService maintenance = Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("spool-maintenance").daemon().factory());
-        closer.register(maintenance::close);
-        var _ = maintenance.scheduleWithFixedDelay(this::runMaintenance, 0, MAINTENANCE_INTERVAL_MILLIS, MILLISECONDS);
+        startPeriodicTask("spool-maintenance", this::runMaintenance);
+        startPeriodicTask("spool-scrub", scrubber::scrubReplicas);
+        startPeriodicTask(
+                "spool-log-position", () -> saveLogPosition(store.getCatalog().getLogPosition()));
         if (configuration.find(NodeConfig.HTTP_PORT).isPresent()) {
             MonitoringServer.start(
                             configuration,
@@ -167,10 +171,25 @@ public final class SpoolNode implements AutoCloseable {
         try {
             store.getDirectory().getSpace().refreshCapacity();
 
-            store.getSharedSegments().compact();
+            store.compactSegments();
         } catch (IOException | RuntimeException e) {
             LOG.warn("Compaction failed and will be retried: {}", e.toString());
         }
+    }
+
+    private void saveLogPosition(LogPosition position) {
+        try {
+            metadata.saveLogPosition(position);
+        } catch (IOException e) {
+            LOG.error("Cannot save {}, which is therefore lost at a restart: {}", position, e.toString());
+        }
+    }
+
+    private void startPeriodicTask(String name, Runnable task) {
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+        closer.register(executor::close);
+        var _ = executor.scheduleWithFixedDelay(task, 0, MAINTENANCE_INTERVAL_MILLIS, MILLISECONDS);
     }
 
     /** Tasks are never interrupted, because an interrupt closes a file channel that other objects share. */
@@ -201,12 +220,13 @@ public final class SpoolNode implements AutoCloseable {
         }
 
         @Override
-        public void saveTerm(long term) {
-            try {
-                metadata.saveTerm(term);
-            } catch (IOException e) {
-                LOG.error("Cannot save term {}; it fences commands only until a restart", term, e);
-            }
+        public void saveLogPosition(LogPosition position) {
+            SpoolNode.this.saveLogPosition(position);
+        }
+
+        @Override
+        public void startScrub(List<AttemptId> objectIds) {
+            scrubber.enqueueObjects(objectIds);
         }
 
         @Override

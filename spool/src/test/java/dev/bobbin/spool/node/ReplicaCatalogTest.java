@@ -6,6 +6,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.rpc.NodeAddress;
+import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;
@@ -33,8 +34,8 @@ class ReplicaCatalogTest implements ReplicaCatalog.Environment {
     @Test
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void endingAQueryVisitsOnlyItsOwnReplicas() {
-        ReplicaCatalog<TestReplica> catalog =
-                new ReplicaCatalog<>(new SpoolEndpoint("spool", 1, "rack", new NodeAddress("localhost", 1)), 0, this);
+        ReplicaCatalog<TestReplica> catalog = new ReplicaCatalog<>(
+                new SpoolEndpoint("spool", 1, "rack", new NodeAddress("localhost", 1)), LogPosition.INITIAL, this);
         List<AttemptId> discarded = new ArrayList<>();
         for (int index = 0; index < 2 * QUERY_COUNT; index++) {
             TestReplica replica = new TestReplica(createAttemptId(index / 2, index % 2), discarded);
@@ -61,5 +62,8 @@ class ReplicaCatalogTest implements ReplicaCatalog.Environment {
     public void startCopy(SavedObject object) {}
 
     @Override
-    public void saveTerm(long term) {}
+    public void saveLogPosition(LogPosition position) {}
+
+    @Override
+    public void startScrub(List<AttemptId> objectIds) {}
 }

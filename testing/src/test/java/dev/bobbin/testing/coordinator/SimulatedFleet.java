@@ -11,6 +11,7 @@ import dev.bobbin.rpc.Connection;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.ReconnectingClient;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;
@@ -112,7 +113,7 @@ final class SimulatedFleet implements AutoCloseable {
             }));
         }
         SpoolControlMessage heartbeat =
-                new SpoolControlMessage.Heartbeat(endpoint, 0, 0, SPOOL_CAPACITY_BYTES, 0, 0, false);
+                new SpoolControlMessage.Heartbeat(endpoint, LogPosition.INITIAL, SPOOL_CAPACITY_BYTES, 0, 0, false);
         var _ = transport
                 .getScheduler()
                 .scheduleWithFixedDelay(

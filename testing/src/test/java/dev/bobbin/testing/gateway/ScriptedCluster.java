@@ -140,7 +140,11 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<QueryStatus> getStatus(QueryId queryId) {
-            return callQuery(queryId, query -> completedFuture(query.getStatus()));
+            return callQuery(
+                    queryId,
+                    query -> query.lookupFailure == null
+                            ? completedFuture(query.getStatus())
+                            : failedFuture(new BobbinException(query.lookupFailure, null)));
         }
 
         @Override
@@ -156,11 +160,27 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Optional<byte[]>> readPage(QueryId queryId, long pageIndex) {
-            return callQuery(queryId, query -> completedFuture(Optional.of(query.encodePage(pageIndex))));
+            return callQuery(
+                    queryId,
+                    query -> query.pageFailure == null
+                            ? completedFuture(Optional.of(query.encodePage(pageIndex)))
+                            : failedFuture(new BobbinException(query.pageFailure, null)));
         }
 
         @Override
-        public void markResultRead(QueryId queryId) {}
+        public CompletableFuture<QueryStatus> openReader(QueryId queryId) {
+            return callQuery(queryId, query -> {
+                query.hasReader = true;
+                return completedFuture(query.getStatus());
+            });
+        }
+
+        @Override
+        public void closeReader(QueryId queryId, boolean fullyRead) {
+            ScriptedQuery query = queries.get(queryId);
+            query.fullyRead |= fullyRead;
+            query.hasReader = false;
+        }
 
         @Override
         public void touch(QueryId queryId) {}

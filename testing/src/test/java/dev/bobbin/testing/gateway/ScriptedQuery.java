@@ -38,6 +38,12 @@ final class ScriptedQuery {
     final Session session;
     final CompletableFuture<Optional<Failure>> end = new CompletableFuture<>();
     volatile boolean started;
+    volatile boolean hasReader = true;
+    volatile boolean fullyRead;
+    /** If set, every request for the query fails with it. */
+    volatile Failure lookupFailure;
+    /** If set, every read of a page fails with it. */
+    volatile Failure pageFailure;
 
     private final byte[] slugKey = UUID.randomUUID().toString().getBytes(UTF_8);
     private final List<String> words;
@@ -112,7 +118,8 @@ final class ScriptedQuery {
                 null,
                 statistics,
                 state == QueryState.FINISHED ? getResult() : null,
-                failure);
+                failure,
+                state == QueryState.FINISHED && hasReader);
     }
 
     private QueryResult getResult() {

@@ -101,8 +101,12 @@ public sealed interface WorkerControlMessage {
             AttemptId attemptId, Failure failure, @Nullable AttemptId unavailableInput, AttemptStatistics statistics)
             implements AttemptResult {}
 
-    /** The first command of a leader on a connection. It may be repeated, and each is answered with {@link Register}. */
-    record AnnounceLeader(long term) implements Command {}
+    /**
+     * The first command of a leader on a connection. It may be repeated, and each is answered with {@link Register}.
+     *
+     * @param logId higher for a log that was created later, whose terms start again
+     */
+    record AnnounceLeader(long term, long logId) implements Command {}
 
     /**
      * Precedes the stage's first attempt on each connection. A repeated one replaces the locations of the inputs.

@@ -5,6 +5,7 @@ import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
+import dev.bobbin.coordinator.state.Delivery;
 import dev.bobbin.coordinator.state.LogRecord.QueryExpired;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.coordinator.state.LogRecord.ResultReleased;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,7 +32,7 @@ public final class EndedQueries {
     private static final long READ_RESULT_IDLE_MILLIS = 2 * 60_000;
 
     /** @param resultBytes both replicas of the spooled result, or 0 once its release has been proposed */
-    private record Retention(Query query, long resultBytes, long lastRequestMillis, boolean fullyRead) {}
+    private record Retention(Query query, long resultBytes, long lastRequestMillis) {}
 
     private final LeaderContext context;
     private final SpoolManager spool;
@@ -47,27 +49,37 @@ public final class EndedQueries {
 
     /** Called when the query has ended, and when its result has been released. */
     public void onQueryChanged(Query query) {
-        retentions.putIfAbsent(query.getId(), new Retention(query, 0, context.getMillis(), false));
+        retentions.putIfAbsent(query.getId(), new Retention(query, 0, context.getMillis()));
         setResultBytes(query, ClusterState.REPLICA_COUNT * query.sumSavedBytes(StageState::isNeeded));
     }
 
-    /** @param lastPageSent whether the request was answered with the end of the result */
-    public void recordRequest(QueryId queryId, boolean lastPageSent) {
+    public void recordRequest(QueryId queryId) {
         Retention previous = retentions.get(queryId);
         if (previous != null) {
-            retentions.putLast(
-                    queryId,
-                    new Retention(
-                            previous.query(),
-                            previous.resultBytes(),
-                            context.getMillis(),
-                            previous.fullyRead() || lastPageSent));
+            retentions.putLast(queryId, new Retention(previous.query(), previous.resultBytes(), context.getMillis()));
         }
+    }
+
+    /**
+     * Returns whether the query has succeeded and a client may still need its result. After one client has read it to the end, the others
+     * count only while the query gets requests, since a client that has crashed never closes it.
+     */
+    public boolean isResultUnread(Query query) {
+        Retention retention = retentions.get(query.getId());
+        Delivery delivery = query.getDelivery();
+        if (retention == null || query.hasFailed() || delivery.released()) {
+            return false;
+        }
+        if (!delivery.fullyRead()) {
+            return delivery.readerCount() > 0 || query.isDetached();
+        }
+        return delivery.readerCount() > 0
+                && context.getMillis() - retention.lastRequestMillis() < READ_RESULT_IDLE_MILLIS;
     }
 
     /** Called when clients could not reach this leader until now. */
     public void restartTimers() {
-        List.copyOf(retentions.keySet()).forEach(queryId -> recordRequest(queryId, false));
+        List.copyOf(retentions.keySet()).forEach(this::recordRequest);
     }
 
     public void expireQueries() {
@@ -90,14 +102,16 @@ public final class EndedQueries {
     public void killQuery(QueryId queryId, Failure failure, Runnable onKilled, Consumer<Failure> onRefused) {
         context.getLog().append(new QueryFailed(queryId, failure));
         context.getLog().append(new ResultReleased(queryId, failure), () -> {
-            if (context.getState()
+            Optional<Query> committed = context.getState()
                     .findQuery(queryId)
-                    .filter(query -> query.isCommitting() || query.hasCommittedChange())
-                    .isPresent()) {
+                    .filter(query -> query.isCommitting() || query.hasCommittedChange());
+            if (committed.isPresent()) {
                 onRefused.accept(Failure.of(
                         StandardErrorCode.NOT_SUPPORTED,
-                        "Query %s cannot be killed, because it is committing or has committed its change"
-                                .formatted(queryId)));
+                        "Query %s cannot be killed, because it is committing or has committed its change%s"
+                                .formatted(
+                                        queryId,
+                                        committed.get().hasEnded() ? "; a drain no longer waits for its client" : "")));
             } else {
                 onKilled.run();
             }
@@ -123,7 +137,8 @@ public final class EndedQueries {
             long idleMillis = context.getMillis() - retention.lastRequestMillis();
             if (freedBytes < neededBytes
                     && retention.resultBytes() > 0
-                    && (retention.fullyRead() || (idleMillis >= UNREAD_RESULT_IDLE_MILLIS && !query.isDetached()))
+                    && (query.getDelivery().fullyRead()
+                            || (idleMillis >= UNREAD_RESULT_IDLE_MILLIS && !query.isDetached()))
                     && owners.test(QueryOwner.of(query))) {
                 Failure reason = Failure.of(
                         CoordinatorErrorCode.RESULT_EVICTED,
@@ -149,7 +164,7 @@ public final class EndedQueries {
             QueryOwner owner = QueryOwner.of(query);
             resultBytesByOwner.merge(owner, resultBytes - previous.resultBytes(), Long::sum);
             resultBytesByOwner.remove(owner, 0L);
-            return new Retention(query, resultBytes, previous.lastRequestMillis(), previous.fullyRead());
+            return new Retention(query, resultBytes, previous.lastRequestMillis());
         });
     }
 

@@ -20,6 +20,8 @@ import dev.bobbin.coordinator.state.LogRecord.DrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
 import dev.bobbin.coordinator.state.LogRecord.QueryStarted;
+import dev.bobbin.coordinator.state.LogRecord.ReaderClosed;
+import dev.bobbin.coordinator.state.LogRecord.ReaderOpened;
 import dev.bobbin.coordinator.state.Outcome;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
@@ -189,8 +191,19 @@ public final class ClientRequests {
         context.getState().findQuery(queryId).ifPresent(this::recordRequest);
     }
 
-    public void markResultRead(QueryId queryId) {
-        endedQueries.recordRequest(queryId, true);
+    public CompletableFuture<QueryStatus> openReader(QueryId queryId) {
+        return handleRequest(queryId, (query, response) -> {
+            recordRequest(query);
+            context.getLog().append(new ReaderOpened(queryId), () -> respondWithStatus(query, response));
+        });
+    }
+
+    public void closeReader(QueryId queryId, boolean fullyRead) {
+        context.getState()
+                .findQuery(queryId)
+                .filter(query -> !query.hasFailed()
+                        && !query.getDelivery().withReaderClosed(fullyRead).equals(query.getDelivery()))
+                .ifPresent(_ -> context.getLog().appendDeferred(new ReaderClosed(queryId, fullyRead)));
     }
 
     public CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure) {
@@ -263,7 +276,7 @@ public final class ClientRequests {
 
     private void recordRequest(Query query) {
         queries.find(query.getId()).ifPresent(run -> run.recordRequest(context.getMillis()));
-        endedQueries.recordRequest(query.getId(), false);
+        endedQueries.recordRequest(query.getId());
     }
 
     /** An exception fails the response, so that no request stays unanswered. */

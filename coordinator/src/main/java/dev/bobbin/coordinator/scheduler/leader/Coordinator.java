@@ -17,10 +17,8 @@ import dev.bobbin.coordinator.state.LogRecord.ClockStepped;
 import dev.bobbin.coordinator.state.LogRecord.LeaderElected;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +47,7 @@ public final class Coordinator {
     private final QueryPlanning planning;
     private final CatalogChanges catalogChanges;
     private final Set<Peer<WorkerControlMessage>> workerPeers = new LinkedHashSet<>();
-    /** The last heartbeat of each connection, so that a new leader need not wait for the next. */
-    private final Map<Peer<SpoolControlMessage>, SpoolControlMessage.Heartbeat> spoolHeartbeats = new LinkedHashMap<>();
+    private final SpoolHeartbeats spoolHeartbeats;
 
     private ClusterState state = new ClusterState();
     private long electedTerm = NOT_ELECTED;
@@ -69,6 +66,7 @@ public final class Coordinator {
         this.log = log;
         this.planning = planning;
         this.catalogChanges = catalogChanges;
+        this.spoolHeartbeats = new SpoolHeartbeats(settings.suspicionTimeoutMillis());
     }
 
     public ClusterState getState() {
@@ -76,7 +74,7 @@ public final class Coordinator {
     }
 
     public Connectivity getConnectivity() {
-        return new Connectivity(workerPeers.size(), spoolHeartbeats.size());
+        return new Connectivity(workerPeers.size(), spoolHeartbeats.getNodeCount());
     }
 
     /** @throws NotLeaderException unless this coordinator leads and has applied the log of all earlier terms */
@@ -167,7 +165,7 @@ public final class Coordinator {
     public void onWorkerConnected(Peer<WorkerControlMessage> peer) {
         workerPeers.add(peer);
         if (leader != null) {
-            peer.send(new WorkerControlMessage.AnnounceLeader(leader.getTerm()));
+            peer.send(new WorkerControlMessage.AnnounceLeader(leader.getTerm(), state.getLogId()));
         }
     }
 
@@ -185,8 +183,9 @@ public final class Coordinator {
     }
 
     public void onSpoolReport(Peer<SpoolControlMessage> peer, SpoolControlMessage.Report report) {
-        if (report instanceof SpoolControlMessage.Heartbeat heartbeat) {
-            spoolHeartbeats.put(peer, heartbeat);
+        if (report instanceof SpoolControlMessage.Heartbeat heartbeat
+                && !spoolHeartbeats.recordHeartbeat(peer, heartbeat, environment.getMillis())) {
+            return;
         }
         if (leader != null) {
             leader.getSpool().onReport(peer, report);
@@ -194,7 +193,7 @@ public final class Coordinator {
     }
 
     public void onSpoolDisconnected(Peer<SpoolControlMessage> peer) {
-        spoolHeartbeats.remove(peer);
+        spoolHeartbeats.removeConnection(peer);
         if (leader != null) {
             leader.getSpool().onDisconnect(peer);
         }
@@ -208,8 +207,8 @@ public final class Coordinator {
                 state.getQueries().size());
         Leader started = new Leader(electedTerm, state, settings, environment, clock, log, planning, catalogChanges);
         leader = started;
-        workerPeers.forEach(peer -> peer.send(new WorkerControlMessage.AnnounceLeader(electedTerm)));
-        spoolHeartbeats.forEach(started.getSpool()::onReport);
+        workerPeers.forEach(peer -> peer.send(new WorkerControlMessage.AnnounceLeader(electedTerm, state.getLogId())));
+        spoolHeartbeats.replayHeartbeats(state.getSpoolNodes(), started.getSpool()::onReport);
         started.monitorConnectivity(this::getConnectivity);
     }
 

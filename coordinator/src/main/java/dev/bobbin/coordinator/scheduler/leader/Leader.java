@@ -102,7 +102,7 @@ final class Leader {
         admissionQueue = new AdmissionQueue(context, queries, capacity, quotas, endedQueries);
         tasks = new TaskScheduler(context, queries, workers, spool, shortages, quotas, this::requestNextStep);
         workerMonitor = new WorkerMonitor(context, workers, tasks.getWorkerListener());
-        reporter = new StatusReporter(context, queries, workers, spool, capacity, tasks);
+        reporter = new StatusReporter(context, queries, workers, spool, capacity, tasks, endedQueries);
         statementPlanner = new StatementStarter(context, planning, admissionQueue, endedQueries);
         stepPlanner = new StepPlanner(context, planning, tasks, spool, this::describeRun);
         deadlines = new QueryDeadlines(context, queries);
@@ -162,6 +162,7 @@ final class Leader {
                 spool.endQuery(query.getId());
             }
         }
+        spool.getLogLossDetector().publishSequenceToWitnesses();
         context.getLog().onEntryApplied();
     }
 

@@ -12,6 +12,7 @@ import dev.bobbin.coordinator.api.QueryStatistics;
 import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.coordinator.api.StageStatus;
 import dev.bobbin.coordinator.scheduler.SchedulerSettings;
+import dev.bobbin.coordinator.scheduler.capacity.EndedQueries;
 import dev.bobbin.coordinator.scheduler.capacity.SpoolCapacity;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
@@ -47,6 +48,7 @@ final class StatusReporter {
     private final SpoolManager spool;
     private final SpoolCapacity capacity;
     private final TaskScheduler tasks;
+    private final EndedQueries endedQueries;
 
     StatusReporter(
             LeaderContext context,
@@ -54,13 +56,15 @@ final class StatusReporter {
             WorkerPool workers,
             SpoolManager spool,
             SpoolCapacity capacity,
-            TaskScheduler tasks) {
+            TaskScheduler tasks,
+            EndedQueries endedQueries) {
         this.context = context;
         this.queries = queries;
         this.workers = workers;
         this.spool = spool;
         this.capacity = capacity;
         this.tasks = tasks;
+        this.endedQueries = endedQueries;
     }
 
     /** Returns why no task can start, or null if tasks can. */
@@ -93,7 +97,8 @@ final class StatusReporter {
                 run.map(this::findWaitReason).orElse(null),
                 createStatistics(query, run),
                 outcome == null ? null : outcome.result(),
-                outcome == null ? null : outcome.failure());
+                outcome == null ? null : outcome.failure(),
+                endedQueries.isResultUnread(query));
     }
 
     QueryDetails createDetails(Query query) {

@@ -4,15 +4,18 @@ import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
+import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogRecord.Barrier;
 import dev.bobbin.coordinator.state.LogRecord.CommitFailed;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolControlMessage.Heartbeat;
 import dev.bobbin.spool.SpoolControlMessage.RecordLogSequence;
+import dev.bobbin.spool.SpoolControlMessage.ReplaceLog;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,6 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class LogLossDetector {
     private static final Logger LOG = LoggerFactory.getLogger(LogLossDetector.class);
 
+    private static final int WITNESS_COUNT = 2;
+
     private final LeaderContext context;
     private final LiveQueries queries;
     private final SpoolNodes nodes;
@@ -35,7 +40,7 @@ public final class LogLossDetector {
     /** The sequence of this term's first entry. */
     private final long electionSequence;
 
-    /** The connections of the nodes whose term or log sequence exceeds this log's. */
+    /** The connections of the nodes that have another log ID, or a higher term or log sequence. */
     private final Set<Peer<SpoolControlMessage>> disagreeingPeers = new HashSet<>();
 
     /** The reports of those nodes, once a later commit has proved that this leader is not deposed. */
@@ -53,30 +58,72 @@ public final class LogLossDetector {
     public void publishSequence() {
         if (publishedSequence != context.getState().getSequence()) {
             publishedSequence = context.getState().getSequence();
-            nodes.getAll().forEach(node -> node.send(new RecordLogSequence(context.getTerm(), publishedSequence)));
+            nodes.getAll().forEach(this::publishSequence);
         }
+    }
+
+    /** Called for each entry before its effects are acknowledged. The other nodes learn of it from the periodic {@link #publishSequence()}. */
+    public void publishSequenceToWitnesses() {
+        nodes.getAll().stream()
+                .filter(RemoteSpoolNode::isReachable)
+                .limit(WITNESS_COUNT)
+                .forEach(this::publishSequence);
+    }
+
+    void publishSequence(RemoteSpoolNode node) {
+        node.send(new RecordLogSequence(
+                context.getTerm(),
+                context.getState().getLogId(),
+                context.getState().getSequence()));
     }
 
     /** Returns whether this log holds all that the node has seen. If not, the node must get no command. */
     boolean checkHeartbeat(Peer<SpoolControlMessage> peer, Heartbeat heartbeat) {
-        long maxSequence = heartbeat.term() < context.getTerm()
+        LogPosition position = heartbeat.logPosition();
+        if (isObsolete(position)) {
+            LOG.warn(
+                    "Emptying spool node {}, whose directory is from the earlier log {}",
+                    heartbeat.endpoint().nodeId(),
+                    position.logId());
+            onDisconnect(peer);
+            peer.send(new ReplaceLog(context.getTerm(), context.getState().getLogId()));
+            return false;
+        }
+        Optional<String> disagreement = findDisagreement(position);
+        if (disagreement.isPresent() && disagreeingPeers.add(peer)) {
+            String proof = "spool node %s %s".formatted(heartbeat.endpoint().nodeId(), disagreement.get());
+            context.getLog().append(new Barrier(), () -> {
+                if (!isObsolete(position)) {
+                    recordProof(peer, proof);
+                }
+            });
+        }
+        return !disagreeingPeers.contains(peer);
+    }
+
+    /**
+     * Returns whether the node was down while its cluster was emptied. If only the coordinators had lost their disks, no spool node would
+     * have registered with this log.
+     */
+    private boolean isObsolete(LogPosition position) {
+        return position.logId() != 0
+                && position.logId() < context.getState().getLogId()
+                && context.getState().getSpoolNodes().size() >= ClusterState.REPLICA_COUNT;
+    }
+
+    private Optional<String> findDisagreement(LogPosition position) {
+        long logId = context.getState().getLogId();
+        if (position.logId() != 0 && position.logId() != logId) {
+            return Optional.of(
+                    "belongs to the log %d, but the leader has the log %d".formatted(position.logId(), logId));
+        }
+        long maxSequence = position.term() < context.getTerm()
                 ? electionSequence - 1
                 : context.getState().getSequence();
-        if (heartbeat.term() <= context.getTerm() && heartbeat.logSequence() <= maxSequence) {
-            return !disagreeingPeers.contains(peer);
-        }
-        if (disagreeingPeers.add(peer)) {
-            String proof =
-                    "spool node %s has seen term %d and %d log entries, but the leader of term %d was elected with %d"
-                            .formatted(
-                                    heartbeat.endpoint().nodeId(),
-                                    heartbeat.term(),
-                                    heartbeat.logSequence(),
-                                    context.getTerm(),
-                                    electionSequence - 1);
-            context.getLog().append(new Barrier(), () -> recordProof(peer, proof));
-        }
-        return false;
+        return position.term() <= context.getTerm() && position.sequence() <= maxSequence
+                ? Optional.empty()
+                : Optional.of("has seen term %d and %d log entries, but the leader of term %d was elected with %d"
+                        .formatted(position.term(), position.sequence(), context.getTerm(), electionSequence - 1));
     }
 
     void onDisconnect(Peer<SpoolControlMessage> peer) {
@@ -103,6 +150,13 @@ public final class LogLossDetector {
 
     /** The lost entries may have committed the query's change of a table. */
     private void failQuery(Query query, String loss) {
+        if (query.getChange() == null && query.getAdmission() == null) {
+            context.failQuery(
+                    query.getId(),
+                    CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN,
+                    loss + ". If the statement is a write, it may or may not be committed");
+            return;
+        }
         if (query.getChange() == null) {
             context.failQuery(query.getId(), CoordinatorErrorCode.COORDINATOR_LOG_LOST, loss);
             return;

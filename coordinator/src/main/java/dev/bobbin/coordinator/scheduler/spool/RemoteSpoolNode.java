@@ -26,6 +26,16 @@ public final class RemoteSpoolNode {
         }
     }
 
+    /** The proof that a draining node has no object whose commit is still to come. */
+    private enum WriteBarrier {
+        /** The node accepts writes or has open ones. */
+        OPEN,
+        WRITES_ENDED,
+        INVENTORY_REQUESTED,
+        /** An inventory after the last write has listed no object that can still win its task. */
+        PASSED
+    }
+
     /** Also the delay of the second inventory of a connection, which covers commits that raced with a restart. */
     private static final long MIN_INVENTORY_INTERVAL_MILLIS = 1000;
 
@@ -50,6 +60,7 @@ public final class RemoteSpoolNode {
     private long usedBytes;
     private int openWriteCount;
     private boolean reportsDraining;
+    private WriteBarrier writeBarrier = WriteBarrier.OPEN;
     private int corruptReplicaCount;
 
     RemoteSpoolNode(SpoolEndpoint endpoint, long nowMillis) {
@@ -117,6 +128,7 @@ public final class RemoteSpoolNode {
     void connect(Peer<SpoolControlMessage> newPeer, SpoolEndpoint newEndpoint) {
         phase = phase.checkTransition(Phase.CONNECTED, this);
         peer = newPeer;
+        writeBarrier = WriteBarrier.OPEN;
         endpoint = newEndpoint;
     }
 
@@ -132,6 +144,12 @@ public final class RemoteSpoolNode {
         usedBytes = heartbeat.usedBytes();
         openWriteCount = heartbeat.openWriteCount();
         reportsDraining = heartbeat.draining();
+        if (!reportsDraining || openWriteCount > 0) {
+            writeBarrier = WriteBarrier.OPEN;
+        } else if (writeBarrier == WriteBarrier.OPEN || writeBarrier == WriteBarrier.WRITES_ENDED) {
+            writeBarrier = WriteBarrier.WRITES_ENDED;
+            scheduleEarlyInventory();
+        }
     }
 
     void restartTimers(long nowMillis) {
@@ -192,6 +210,9 @@ public final class RemoteSpoolNode {
         long intervalMillis = context.getSettings().inventoryIntervalMillis();
         inventorySequence = OptionalLong.of(context.getState().getSequence());
         lastInventoryMillis = context.getMillis();
+        if (writeBarrier == WriteBarrier.WRITES_ENDED) {
+            writeBarrier = WriteBarrier.INVENTORY_REQUESTED;
+        }
         nextInventoryMillis = lastInventoryMillis
                 + (phase == Phase.INVENTORIED
                         ? context.getRandom().nextLong(intervalMillis / 2, intervalMillis + 1)
@@ -203,7 +224,16 @@ public final class RemoteSpoolNode {
         nextInventoryMillis = Math.min(nextInventoryMillis, lastInventoryMillis + MIN_INVENTORY_INTERVAL_MILLIS);
     }
 
-    void recordInventory(long nowMillis) {
+    /** Returns whether the node refuses writes, and no commit can name one of its objects any more. */
+    boolean hasPassedWriteBarrier() {
+        return writeBarrier == WriteBarrier.PASSED;
+    }
+
+    /** @param hasUncommittedObject whether it lists an object that can still win its task */
+    void recordInventory(long nowMillis, boolean hasUncommittedObject) {
+        if (writeBarrier == WriteBarrier.INVENTORY_REQUESTED) {
+            writeBarrier = hasUncommittedObject ? WriteBarrier.WRITES_ENDED : WriteBarrier.PASSED;
+        }
         phase = phase.checkTransition(Phase.INVENTORIED, this);
         inventorySequence = OptionalLong.empty();
         lastHeartbeatMillis = nowMillis;

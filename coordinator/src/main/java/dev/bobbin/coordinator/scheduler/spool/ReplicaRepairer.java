@@ -53,7 +53,8 @@ final class ReplicaRepairer {
     private final Set<RemoteSpoolNode> emptiedNodes = new HashSet<>();
 
     private boolean scanNeeded = true;
-    private long nextScanMillis;
+
+    private long lastScanMillis;
 
     /** The space that the present scan can still give to repairs. */
     private long remainingBudgetBytes;
@@ -65,7 +66,7 @@ final class ReplicaRepairer {
         this.placement = placement;
         this.delayPolicy = delayPolicy;
         this.absentObjects = new AbsentObjects(context, nodes, this::requestScan);
-        this.nextScanMillis = context.getMillis();
+        this.lastScanMillis = context.getMillis() - MIN_SCAN_INTERVAL_MILLIS;
     }
 
     /** Recounts while a scan is due, so that a report never includes a lost replica. */
@@ -105,12 +106,16 @@ final class ReplicaRepairer {
         return target.equals(repairTargets.get(objectId));
     }
 
-    /** Scans the winners while any lacks a replica on an active node, and otherwise only after a change. */
+    /**
+     * Scans the winners while any lacks a replica on an active node, after a change, and once in each inventory interval. The last covers
+     * conditions that change without an event, such as a rack's free space.
+     */
     void scanIfNeeded(LongSupplier budgetBytes) {
-        if (!scanNeeded || context.getMillis() < nextScanMillis) {
+        if (context.getMillis() - lastScanMillis
+                < (scanNeeded ? MIN_SCAN_INTERVAL_MILLIS : context.getSettings().inventoryIntervalMillis())) {
             return;
         }
-        nextScanMillis = context.getMillis() + MIN_SCAN_INTERVAL_MILLIS;
+        lastScanMillis = context.getMillis();
         scanNeeded = false;
         objectsToRepair.clear();
         remainingBudgetBytes = budgetBytes.getAsLong()

@@ -5,6 +5,7 @@ import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
+import dev.bobbin.coordinator.state.LogRecord.ReplicaAdded;
 import dev.bobbin.coordinator.state.LogRecord.ReplicasRemoved;
 import dev.bobbin.coordinator.state.LogRecord.SpoolNodeRegistered;
 import dev.bobbin.coordinator.state.Query;
@@ -20,6 +21,7 @@ import dev.bobbin.spool.SpoolControlMessage.Heartbeat;
 import dev.bobbin.spool.SpoolControlMessage.Inventory;
 import dev.bobbin.spool.SpoolControlMessage.ReplicaLost;
 import dev.bobbin.spool.SpoolControlMessage.Report;
+import dev.bobbin.spool.SpoolControlMessage.ScrubObjects;
 import dev.bobbin.spool.SpoolControlMessage.SetDraining;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.HashSet;
@@ -78,7 +80,7 @@ public final class SpoolManager {
             return node.isConnected() ? NodeState.SUSPECTED : NodeState.DEAD;
         }
         if (nodes.isDraining(node)) {
-            return repairer.isEmptied(node) && node.getOpenWriteCount() == 0 ? NodeState.DRAINED : NodeState.DRAINING;
+            return repairer.isEmptied(node) && node.hasPassedWriteBarrier() ? NodeState.DRAINED : NodeState.DRAINING;
         }
         return nodes.isQuarantined(node) ? NodeState.QUARANTINED : NodeState.ACTIVE;
     }
@@ -210,6 +212,7 @@ public final class SpoolManager {
             repairer.requestScan();
             refreshHealth();
         });
+        logLossDetector.publishSequence(node);
         node.send(new SetDraining(context.getTerm(), state.isDraining(node.getId())));
         node.requestInventory(context);
     }
@@ -229,8 +232,45 @@ public final class SpoolManager {
         }
         removeMissingReplicas(node, new HashSet<>(inventory.objects()), requestSequence.getAsLong());
         deleteUnneededObjects(node, inventory.objects());
-        node.recordInventory(context.getMillis());
+        checkResults(node, inventory.objects());
+        node.recordInventory(context.getMillis(), inventory.objects().stream().anyMatch(this::canWin));
         refreshHealth();
+    }
+
+    private boolean canWin(AttemptId objectId) {
+        return !state.isGarbage(objectId, context.getTerm())
+                && state.findTask(objectId.taskId())
+                        .filter(task -> task.canWin(objectId))
+                        .isPresent();
+    }
+
+    /**
+     * A result cannot be recomputed, so the node scrubs its replicas of results. If the log names no reachable replica of one, it adopts
+     * the node's.
+     */
+    private void checkResults(RemoteSpoolNode node, List<AttemptId> objectIds) {
+        List<SavedObject> results = objectIds.stream()
+                .filter(objectId -> state.findQuery(objectId.taskId().queryId())
+                        .filter(Query::hasEnded)
+                        .isPresent())
+                .flatMap(objectId -> state.findWinner(objectId).stream())
+                .toList();
+        for (SavedObject result : results) {
+            if (result.replicas().size() < ClusterState.REPLICA_COUNT
+                    && !isHeldBy(result, node)
+                    && !nodes.hasReachableReplica(result)) {
+                node.cancelDeletion(result.attemptId());
+                context.getLog()
+                        .append(
+                                new ReplicaAdded(result.attemptId(), node.getEndpoint(), null),
+                                () -> repairer.requestScan(node));
+            }
+        }
+        if (!results.isEmpty()) {
+            node.send(new ScrubObjects(
+                    context.getTerm(),
+                    results.stream().map(SavedObject::attemptId).toList()));
+        }
     }
 
     private void removeMissingReplicas(RemoteSpoolNode node, Set<AttemptId> present, long requestSequence) {

@@ -188,7 +188,7 @@ final class AttemptTracker {
                 attempt.createSummary(AttemptState.SAVED, context.getEpochMillis(), logged, output, null);
         logOutcome(attempt, new TaskCommitted(summary, output), () -> {
             task.endCommit();
-            spool.onCommitApplied(output);
+
             if (!task.getState().isSaved()) {
                 stepRequest.accept(run);
             }
@@ -315,6 +315,10 @@ final class AttemptTracker {
             task.onOutcomeApplied(attempt.getId());
             workers.find(attempt.getWorker().getId())
                     .ifPresent(worker -> queueAcknowledgement(worker, attempt.getId()));
+            if (record instanceof TaskCommitted committed) {
+                // This includes the commits that end the query, whose objects are its result.
+                spool.onCommitApplied(committed.output());
+            }
             if (!task.getStage().getQuery().hasEnded()) {
                 onApplied.run();
                 spool.deleteIfGarbage(attempt.getId());

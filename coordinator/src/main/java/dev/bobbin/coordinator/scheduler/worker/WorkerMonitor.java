@@ -84,7 +84,8 @@ public final class WorkerMonitor {
             // again.
             replacedPeers.forEach((replaced, nodeId) -> {
                 if (nodeId.equals(worker.getId())) {
-                    replaced.send(new WorkerControlMessage.AnnounceLeader(context.getTerm()));
+                    replaced.send(new WorkerControlMessage.AnnounceLeader(
+                            context.getTerm(), context.getState().getLogId()));
                 }
             });
         });

@@ -1,0 +1,106 @@
+package dev.bobbin.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.coordinator.api.QueryStatus;
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.session.Session;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Which results a drain of the cluster waits for. */
+class UnreadResultTest {
+    private static final Session DETACHED_SESSION = new Session(
+            "user",
+            null,
+            null,
+            null,
+            "UTC",
+            "en-US",
+            Map.of("detached", "true"),
+            Map.of(),
+            null,
+            List.of(),
+            List.of(),
+            0,
+            0);
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(new ClusterOptions());
+
+    @Test
+    void newLeaderKnowsWhichResultsAreUnread() {
+        SimulatedClient unread = finishUnread(Session.of("user", null, null, 0));
+        SimulatedClient read = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.runUntilDone(read);
+        cluster.events.runFor(1000);
+        restartFromSnapshots();
+        assertThat(listUnreadIds()).containsExactly(unread.queryId);
+
+        cluster.events.runFor(14 * 60_000);
+        assertThat(listUnreadIds()).containsExactly(unread.queryId);
+
+        closeReader(unread, false);
+        assertThat(listUnreadIds()).isEmpty();
+    }
+
+    @Test
+    void detachedResultIsUnreadUntilItsEndIsSentOrItIsKilled() {
+        SimulatedClient read = finishUnread(DETACHED_SESSION);
+        SimulatedClient killed = finishUnread(DETACHED_SESSION);
+        closeReader(read, false);
+        closeReader(killed, false);
+        cluster.events.runFor(30 * 60_000);
+        assertThat(listUnreadIds()).containsExactly(read.queryId, killed.queryId);
+
+        var _ = cluster.getLeaderRequests()
+                .cancel(killed.queryId, Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Killed"));
+        var _ = cluster.getLeaderRequests().openReader(read.queryId);
+        closeReader(read, true);
+        restartFromSnapshots();
+
+        assertThat(listUnreadIds()).isEmpty();
+    }
+
+    @Test
+    void secondReaderCountsUntilItIsIdle() {
+        SimulatedClient client = finishUnread(DETACHED_SESSION);
+        var _ = cluster.getLeaderRequests().openReader(client.queryId);
+        closeReader(client, true);
+        cluster.events.runFor(110_000);
+        assertThat(listUnreadIds()).containsExactly(client.queryId);
+
+        cluster.events.runFor(20_000);
+        assertThat(listUnreadIds()).isEmpty();
+    }
+
+    private SimulatedClient finishUnread(Session session) {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10), session);
+        client.abandonsResult = true;
+        cluster.runUntilDone(client);
+        return client;
+    }
+
+    private void closeReader(SimulatedClient client, boolean fullyRead) {
+        cluster.getLeaderRequests().closeReader(client.queryId, fullyRead);
+        cluster.events.runFor(1000);
+    }
+
+    private void restartFromSnapshots() {
+        for (SimulatedCoordinator coordinator : cluster.coordinators) {
+            coordinator.takeSnapshot();
+            coordinator.crash(true);
+            coordinator.start();
+        }
+        cluster.events.runFor(5000);
+    }
+
+    private List<QueryId> listUnreadIds() {
+        return cluster.getLeaderRequests().listQueries().stream()
+                .filter(QueryStatus::resultUnread)
+                .map(QueryStatus::queryId)
+                .toList();
+    }
+}
