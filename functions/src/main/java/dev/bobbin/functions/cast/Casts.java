@@ -20,7 +20,6 @@ import dev.bobbin.functions.kernel.Arguments;
 import dev.bobbin.functions.kernel.KernelFactory;
 import dev.bobbin.functions.kernel.Output;
 import dev.bobbin.functions.signature.Declarations;
-import dev.bobbin.functions.signature.FunctionProperty;
 import dev.bobbin.functions.sketch.HyperLogLogFunctions;
 import dev.bobbin.functions.text.IpAddresses;
 import java.util.HexFormat;
@@ -35,7 +34,6 @@ public final class Casts {
         for (String type : List.of("varchar(x)", "timestamp(p)", "timestamp(p) with time zone")) {
             functions
                     .define("date", "Value cast to DATE")
-                    .mark(FunctionProperty.REJECTS_ORDINARY_VALUES)
                     .addKernel(
                             "(" + type + ") -> date",
                             call -> getCast(call.getType(0), SimpleType.DATE).create(call));

@@ -5,7 +5,6 @@ import static dev.bobbin.functions.kernel.Errors.createInvalidArgumentError;
 import static dev.bobbin.functions.kernel.Errors.createNotSupportedError;
 import static dev.bobbin.functions.kernel.Errors.requireArgument;
 import static dev.bobbin.functions.signature.FunctionProperty.NONDETERMINISTIC;
-import static dev.bobbin.functions.signature.FunctionProperty.REJECTS_ORDINARY_VALUES;
 
 import com.google.common.primitives.Ints;
 import dev.bobbin.core.type.ArrayType;
@@ -59,7 +58,6 @@ public final class ArrayFunctions {
                 .addKernel("(array(E)) -> bigint", _ -> createCardinality());
         functions
                 .define(Operators.SUBSCRIPT, "Element with an index or key")
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addKernel(
                         "(array(E), bigint) -> E",
                         KernelFactory.of(

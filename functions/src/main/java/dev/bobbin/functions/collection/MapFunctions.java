@@ -1,7 +1,6 @@
 package dev.bobbin.functions.collection;
 
 import static dev.bobbin.functions.kernel.Errors.requireArgument;
-import static dev.bobbin.functions.signature.FunctionProperty.REJECTS_ORDINARY_VALUES;
 
 import dev.bobbin.core.vector.MapVector;
 import dev.bobbin.core.vector.RowVector;
@@ -31,7 +30,6 @@ public final class MapFunctions {
                 .addBoundScalar("(map(K,V), K) -> V", _ -> createLookup(false));
         functions
                 .define(Operators.SUBSCRIPT, "Element with an index or key")
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addBoundScalar("(map(K,V), K) -> V", _ -> createLookup(true));
         functions
                 .define("map_keys", "Keys of a map")

@@ -3,7 +3,6 @@ package dev.bobbin.functions.datetime;
 import static dev.bobbin.core.type.TimeUnits.MILLIS_PER_DAY;
 import static dev.bobbin.functions.kernel.Errors.createInvalidArgumentError;
 import static dev.bobbin.functions.kernel.Errors.requireArgument;
-import static dev.bobbin.functions.signature.FunctionProperty.REJECTS_ORDINARY_VALUES;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.collect.ImmutableMap;
@@ -77,11 +76,9 @@ public final class DateTimeFormats {
         }
         functions
                 .define("date_parse", "Timestamp parsed by a MySQL pattern")
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addKernel("(varchar(x), varchar(y)) -> timestamp(3)", DateTimeFormats::createDateParse);
         functions
                 .define("parse_datetime", "Timestamp parsed by a Joda-Time pattern")
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addKernel(
                         "(varchar(x), varchar(y)) -> timestamp(3) with time zone",
                         bindPattern(
@@ -90,7 +87,6 @@ public final class DateTimeFormats {
                                         .write(out)));
         functions
                 .define("from_iso8601_date", "Date parsed from ISO 8601 text")
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addBoundScalar("(varchar(x)) -> date", _ -> {
                     FixedWidthFormat common = new FixedWidthFormat("%Y-%m-%d");
                     return (in, out) -> parseLocal(common, ISODateTimeFormat.dateElementParser(), in)
@@ -98,14 +94,12 @@ public final class DateTimeFormats {
                 });
         functions
                 .define("from_iso8601_timestamp", "Timestamp parsed from ISO 8601 text")
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addScalar(
                         "(varchar(x)) -> timestamp(3) with time zone",
                         (in, out) -> parseMoment(ISODateTimeFormat.dateTimeParser(), in.getSessionZoneKey(), in)
                                 .write(out));
         functions
                 .define("from_iso8601_timestamp_nanos", "Timestamp with nanoseconds parsed from ISO 8601 text")
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addScalar(
                         "(varchar(x)) -> timestamp(9) with time zone",
                         (in, out) -> parseIsoNanos(in).write(out));

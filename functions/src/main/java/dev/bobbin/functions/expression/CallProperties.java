@@ -8,7 +8,6 @@ import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
-import dev.bobbin.core.vector.Value;
 import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.signature.FunctionProperty;
 import dev.bobbin.plan.expression.Expression;
@@ -44,7 +43,7 @@ public final class CallProperties {
             if (call.name().equals(Operators.TRY)) {
                 return canFailExplicitly(call);
             }
-            if (isPartial(call)) {
+            if (PartialCalls.isPartial(call)) {
                 return true;
             }
         }
@@ -82,7 +81,7 @@ public final class CallProperties {
         };
     }
 
-    private static boolean hasScalarArguments(Call call) {
+    static boolean hasScalarArguments(Call call) {
         return call.arguments().stream()
                 .map(Expression::type)
                 .noneMatch(type -> type instanceof ArrayType || type instanceof MapType || type instanceof RowType);
@@ -93,26 +92,6 @@ public final class CallProperties {
                 || (Types.isNumeric(source) && target == SimpleType.DOUBLE)
                 || (source instanceof VarcharType && target instanceof VarcharType)
                 || (source instanceof TimestampType timestamp && !timestamp.withZone() && target == SimpleType.DATE);
-    }
-
-    private static boolean isPartial(Call call) {
-        return switch (call.name()) {
-            case Operators.DIVIDE, Operators.MODULUS ->
-                !Types.isFloatingPoint(call.type())
-                        && !(call.arguments().get(1) instanceof Literal divisor && !isZero(divisor.value()));
-            case Operators.CAST -> {
-                Type source = call.arguments().getFirst().type();
-                boolean hasSmallRange = call.type() == SimpleType.TINYINT || call.type() == SimpleType.SMALLINT;
-                yield (Types.isText(source) && !Types.isText(call.type()))
-                        || source == SimpleType.JSON
-                        || (hasSmallRange && !isTotalCast(source, call.type()));
-            }
-            default -> hasProperty(call, FunctionProperty.REJECTS_ORDINARY_VALUES) || failsExplicitly(call);
-        };
-    }
-
-    private static boolean isZero(Value value) {
-        return value.equals(Value.of(0)) || value.equals(new Value.Int128Value(0, 0));
     }
 
     private static boolean failsExplicitly(Call call) {

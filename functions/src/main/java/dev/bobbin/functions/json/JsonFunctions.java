@@ -3,7 +3,6 @@ package dev.bobbin.functions.json;
 import static dev.bobbin.core.type.SimpleType.BIGINT;
 import static dev.bobbin.core.type.SimpleType.BOOLEAN;
 import static dev.bobbin.core.type.SimpleType.DOUBLE;
-import static dev.bobbin.functions.signature.FunctionProperty.REJECTS_ORDINARY_VALUES;
 
 import dev.bobbin.functions.kernel.Arguments;
 import dev.bobbin.functions.kernel.KernelFactory;
@@ -28,13 +27,10 @@ public final class JsonFunctions {
     private JsonFunctions() {}
 
     public static void declareFunctions(Declarations functions) {
-        functions
-                .define("json_parse", "JSON value of text")
-                .mark(REJECTS_ORDINARY_VALUES)
-                .addBoundScalar("(varchar(x)) -> json", _ -> {
-                    JsonWriter writer = new JsonWriter();
-                    return (in, out) -> writer.writeNormalized(in.getSlice(0), out);
-                });
+        functions.define("json_parse", "JSON value of text").addBoundScalar("(varchar(x)) -> json", _ -> {
+            JsonWriter writer = new JsonWriter();
+            return (in, out) -> writer.writeNormalized(in.getSlice(0), out);
+        });
         functions.define("json_format", "Text of a JSON value").addKernel("(json) -> varchar", KernelFactory.IDENTITY);
         for (String type : List.of("json", "varchar(x)")) {
             String withPath = "(" + type + ", varchar(y)) -> ";

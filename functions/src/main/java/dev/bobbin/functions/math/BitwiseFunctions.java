@@ -2,7 +2,6 @@ package dev.bobbin.functions.math;
 
 import static dev.bobbin.functions.kernel.Errors.createInvalidArgumentError;
 import static dev.bobbin.functions.kernel.Errors.requireArgument;
-import static dev.bobbin.functions.signature.FunctionProperty.REJECTS_ORDINARY_VALUES;
 
 import com.google.common.primitives.Longs;
 import dev.bobbin.core.type.Type;
@@ -73,7 +72,6 @@ public final class BitwiseFunctions {
                         (in, out) -> out.writeString(Long.toString(in.getLong(0), getRadix(in))));
         functions
                 .define("from_base", "Integer from its digits in a radix")
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addScalar("(varchar(x), bigint) -> bigint", (in, out) -> {
                     String text = in.getString(0);
                     Long value = Longs.tryParse(

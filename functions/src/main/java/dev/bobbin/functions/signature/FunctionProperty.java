@@ -6,8 +6,7 @@ public enum FunctionProperty {
     NONDETERMINISTIC,
     /** No scalar arguments raise an error, so a call may run on rows that its user must not see. */
     NEVER_FAILS,
-    /** Ordinary values raise an error, so queries guard a call with a filter or a join, which must run first. */
-    REJECTS_ORDINARY_VALUES,
+
     /** The function raises an error that TRY does not catch. */
     FAILS_EXPLICITLY,
     /**

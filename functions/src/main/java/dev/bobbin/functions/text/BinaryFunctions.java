@@ -2,7 +2,6 @@ package dev.bobbin.functions.text;
 
 import static dev.bobbin.functions.kernel.Errors.createInvalidArgumentError;
 import static dev.bobbin.functions.signature.FunctionProperty.NONDETERMINISTIC;
-import static dev.bobbin.functions.signature.FunctionProperty.REJECTS_ORDINARY_VALUES;
 
 import com.google.common.base.Ascii;
 import com.google.common.io.BaseEncoding;
@@ -133,7 +132,6 @@ public final class BinaryFunctions {
         };
         functions
                 .define("from_" + name, "Bytes decoded from " + name)
-                .mark(REJECTS_ORDINARY_VALUES)
                 .addKernel("(varchar(x)) -> varbinary", KernelFactory.of(decode, fastPaths))
                 .addKernel(HASH_SIGNATURE, KernelFactory.of(decode, fastPaths));
     }

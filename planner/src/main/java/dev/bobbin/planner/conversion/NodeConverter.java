@@ -28,7 +28,6 @@ import dev.bobbin.planner.logical.ValuesNode;
 import dev.bobbin.planner.rewrite.ColumnPruner;
 import dev.bobbin.planner.rewrite.SetOperationPlanner;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -150,12 +149,9 @@ public final class NodeConverter {
         return new LogicalRelation(compute.build(), columns);
     }
 
-    /** Applies the conjuncts with sub-queries last, so that the domain of a correlation is filtered by the others. */
     private LogicalRelation addFilter(LogicalRelation input, SymbolScope scope, Expression predicate) {
         ExpressionConverter converter = new ExpressionConverter(this, scope, input.node());
-        Expressions.splitConjuncts(predicate).stream()
-                .sorted(Comparator.comparing(Subqueries::containsSubquery))
-                .forEachOrdered(converter::addFilter);
+        ConjunctSequence.listConjuncts(predicate).forEach(converter::addFilter);
         return input.withNode(converter.getInput(0));
     }
 

@@ -16,6 +16,7 @@ import dev.bobbin.planner.logical.ComputeBuilder;
 import dev.bobbin.planner.logical.ComputeNode;
 import dev.bobbin.planner.logical.Equality;
 import dev.bobbin.planner.logical.ExpandNode;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
@@ -75,8 +76,11 @@ final class CorrelationLifter {
     private final Decorrelator decorrelator;
     private final LogicalNode outer;
     private final BitSet outerIds;
+    private final boolean needsExactDomain;
 
-    CorrelationLifter(ColumnAllocator allocator, Decorrelator decorrelator, LogicalNode outer) {
+    CorrelationLifter(
+            ColumnAllocator allocator, Decorrelator decorrelator, LogicalNode outer, boolean needsExactDomain) {
+        this.needsExactDomain = needsExactDomain;
         this.allocator = allocator;
         this.decorrelator = decorrelator;
         this.outer = outer;
@@ -143,6 +147,12 @@ final class CorrelationLifter {
         List<Expression> local = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
             (Columns.readsAny(conjunct, outerIds) ? lifted : local).add(conjunct);
+        }
+        if (!lifted.isEmpty()) {
+            // The correlation may be what excludes the rows on which a local conjunct fails.
+            local.stream().filter(ExpressionProperties::canDefer).forEach(lifted::add);
+            local.replaceAll(
+                    conjunct -> ExpressionProperties.canDefer(conjunct) ? Calls.acceptFailingRows(conjunct) : conjunct);
         }
         return new Lifted(FilterNode.create(input.node(), local), input.domain(), lifted);
     }
@@ -249,7 +259,7 @@ final class CorrelationLifter {
 
     private Lifted createDomain(BitSet ids) {
         List<ColumnReference> columns = Columns.retain(outer.getOutputs(), ids);
-        LogicalRelation domain = DomainBuilder.build(outer, columns, allocator);
+        LogicalRelation domain = DomainBuilder.build(outer, columns, needsExactDomain, allocator);
         return new Lifted(domain.node(), zip(columns, domain.columns()), List.of());
     }
 

@@ -5,9 +5,11 @@ import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Assignment;
 import dev.bobbin.planner.logical.BarrierNode;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeNode;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
@@ -24,30 +26,37 @@ import java.util.List;
 
 /**
  * Builds the domain of a correlation: the distinct values that some columns of an outer query can have. A superset is
- * enough, so it copies as little of the outer query as it can, and no limit, whose copy might pick other rows.
+ * usually enough, so it copies as little of the outer query as it can, and no limit, whose copy might pick other rows.
  */
 final class DomainBuilder {
 
     private DomainBuilder() {}
 
     /** Returns whether a copy of {@code outer}, which may get another plan, is sure to have the same values in {@code columns}. */
-    static boolean canBuild(LogicalNode outer, Collection<ColumnReference> columns) {
+    static boolean canBuild(LogicalNode outer, Collection<ColumnReference> columns, boolean isExact) {
         BitSet ids = Columns.getIds(columns);
         if (ids.isEmpty()) {
             return true;
         }
 
-        return Reproducibility.canCopy(ColumnPruner.prune(findSource(outer, ids), ids));
+        return Reproducibility.canCopy(ColumnPruner.prune(isExact ? outer : findSource(outer, ids), ids));
     }
 
-    /** Returns {@code outer}, with the same outputs, in a form for which {@link #canBuild} holds. */
+    /** Returns {@code outer}, with the same outputs, in a form for which {@link #canBuild} holds for an exact domain. */
     static LogicalNode prepareOuter(LogicalNode outer, Collection<ColumnReference> columns) {
-        return canBuild(outer, columns) ? outer : SharedNode.create(outer);
+        return canBuild(outer, columns, true) ? outer : SharedNode.create(outer);
+    }
+
+    /** Returns whether {@code subquery} can fail for a value that only a dropped outer row has. */
+    static boolean needsExactDomain(LogicalNode subquery) {
+        return LogicalNodes.anyMatch(
+                subquery, node -> node.getExpressions().stream().anyMatch(CallProperties::rejectsOrdinaryValues));
     }
 
     /** Returns the domain with one new column for each of {@code columns}. */
-    static LogicalRelation build(LogicalNode outer, List<ColumnReference> columns, ColumnAllocator allocator) {
-        LogicalNode source = findSource(outer, Columns.getIds(columns));
+    static LogicalRelation build(
+            LogicalNode outer, List<ColumnReference> columns, boolean isExact, ColumnAllocator allocator) {
+        LogicalNode source = isExact ? outer : findSource(outer, Columns.getIds(columns));
         return LogicalNodes.copy(
                 new LogicalRelation(new AggregateNode(source, columns, List.of()), columns), allocator);
     }
@@ -61,7 +70,11 @@ final class DomainBuilder {
                         source,
                         filter.conjuncts().stream()
                                 .filter(conjunct -> !Columns.readsAny(conjunct, dropped)
-                                        && CallProperties.isDeterministic(conjunct))
+                                        && CallProperties.isDeterministic(conjunct)
+                                        && !CallProperties.canFailExplicitly(conjunct))
+                                .map(conjunct -> ExpressionProperties.canDefer(conjunct)
+                                        ? Calls.acceptFailingRows(conjunct)
+                                        : conjunct)
                                 .toList());
             }
             // A superset would expose the rows that a view hides to the sub-query.
@@ -69,6 +82,8 @@ final class DomainBuilder {
             // Its input is no superset, since it may have no rows.
             case AggregateNode aggregate when aggregate.keys().isEmpty() -> node;
             case SingleInputNode single when providesColumns(single.input(), ids) -> findSource(single.input(), ids);
+            case ComputeNode compute
+            when compute.getExpressions().stream().anyMatch(CallProperties::rejectsOrdinaryValues) -> node;
             case ComputeNode compute -> {
                 List<Assignment> assignments = compute.assignments().stream()
                         .filter(assignment -> ids.get(assignment.output().index()))

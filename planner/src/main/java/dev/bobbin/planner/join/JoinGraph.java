@@ -280,7 +280,10 @@ final class JoinGraph {
         classes.add(new EquivalenceClass(List.copyOf(merged), findVertices(List.copyOf(merged))));
     }
 
-    /** A conjunct that can fail is evaluated last, unless it is the only key between its vertices. */
+    /**
+     * A conjunct that can fail is evaluated last, unless it is the only key between its vertices. Such a key waits for the joins
+     * that can drop rows of the side on which it can fail.
+     */
     private void addImmovable(Expression conjunct) {
         Edge edge = createEdge(conjunct);
         boolean connected = classes.stream().anyMatch(other -> Columns.containsAll(other.vertices(), edge.vertices()))
@@ -290,8 +293,43 @@ final class JoinGraph {
         if (edge.sides().isEmpty() || connected || !CallProperties.isDeterministic(conjunct)) {
             finalConjuncts.add(conjunct);
         } else {
-            edges.add(edge);
+            BitSet required = (BitSet) edge.vertices().clone();
+            Expressions.getChildren(conjunct).stream()
+                    .filter(CallProperties::rejectsOrdinaryValues)
+                    .forEach(side -> required.or(findJoinableVertices(findVertices(List.of(side)))));
+            edges.add(new Edge(conjunct, required, edge.sides()));
         }
+    }
+
+    /** Returns {@code start} and the vertices that the keys and attachments so far can join to it, one at a time. */
+    private BitSet findJoinableVertices(BitSet start) {
+        BitSet joined = (BitSet) start.clone();
+        int previousCount = 0;
+        while (joined.cardinality() > previousCount) {
+            ThreadControl.yieldIfNeeded();
+            previousCount = joined.cardinality();
+            classes.stream()
+                    .map(EquivalenceClass::vertices)
+                    .filter(joined::intersects)
+                    .forEach(joined::or);
+            for (Edge edge : edges) {
+                BitSet missing = Columns.subtract(edge.vertices(), joined);
+                if (missing.cardinality() == 1
+                        && edge.sides().contains(missing)
+                        && vertices.get(missing.nextSetBit(0)).attachment() == null) {
+                    joined.or(missing);
+                }
+            }
+            for (int index = 0; index < vertices.size(); index++) {
+                Vertex vertex = vertices.get(index);
+                if (joined.get(index)) {
+                    joined.or(vertex.required());
+                } else if (vertex.attachment() != null && Columns.containsAll(joined, vertex.required())) {
+                    joined.set(index);
+                }
+            }
+        }
+        return joined;
     }
 
     private Edge createEdge(Expression conjunct) {

@@ -58,6 +58,13 @@ public final class Calls {
         return new Call(Operators.CASE, List.of(condition, ifTrue, otherwise), ifTrue.type());
     }
 
+    /** Returns a predicate that is true where {@code predicate} is true or raises an error that TRY catches. */
+    public static Expression acceptFailingRows(Expression predicate) {
+        return coalesce(
+                new Call(Operators.TRY, List.of(coalesce(predicate, Expression.FALSE)), SimpleType.BOOLEAN),
+                Expression.TRUE);
+    }
+
     public static boolean isCall(Expression expression, String name) {
         return expression instanceof Call call && call.name().equals(name);
     }

@@ -48,6 +48,13 @@ public final class ExpressionProperties {
                                 .anyMatch(CallProperties::canFail));
     }
 
+    /** Returns whether {@code conjunct} should follow the other conditions, while {@link Calls#acceptFailingRows} takes its place. */
+    public static boolean canDefer(Expression conjunct) {
+        return CallProperties.rejectsOrdinaryValues(conjunct)
+                && CallProperties.isDeterministic(conjunct)
+                && !CallProperties.canFailExplicitly(conjunct);
+    }
+
     /** Returns whether {@code expression} has one result for all inputs that GROUP BY treats as equal, such as 0 and -0. */
     public static boolean isConstantInGroup(Expression expression) {
         if (expression instanceof ColumnReference column) {

@@ -40,6 +40,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AggregationBuilder {
     public record Use(Call call, boolean distinct, @Nullable Expression filter, List<SortExpression> orderBy) {
+        Use withFilter(@Nullable Expression newFilter) {
+            return new Use(call, distinct, newFilter, orderBy);
+        }
+
+        /** Returns {@code argument} as null in the rows that the filter excludes, if it can fail in them. */
+        Expression guardArgument(Expression argument) {
+            return filter == null || !CallProperties.canFail(argument) || ExpressionFactory.isConstant(argument)
+                    ? argument
+                    : ExpressionFactory.createIf(filter, argument, ExpressionFactory.createNull(argument.type()));
+        }
+
         boolean isDeterministic() {
             return Streams.concat(
                             Stream.of(call),
@@ -88,7 +99,7 @@ public final class AggregationBuilder {
         Expression filter = rowFilter == null
                 ? use.filter()
                 : use.filter() == null ? rowFilter : ExpressionFactory.createAnd(rowFilter, use.filter());
-        Use filtered = new Use(use.call(), use.distinct(), filter, use.orderBy());
+        Use filtered = use.withFilter(filter);
         ColumnReference output = filtered.isDeterministic()
                 ? deterministicOutputs.computeIfAbsent(
                         filtered, _ -> context.createSymbol(use.call().type()))
@@ -113,7 +124,12 @@ public final class AggregationBuilder {
 
     /** Builds the node. {@code groupingSets} may contain a set several times, and then so does the result. */
     public AnalyzedNode build(AnalyzedNode input, List<Set<Expression>> groupingSets) {
-        PlanBuilder arguments = new PlanBuilder(input, context);
+        // A filter can be used several times, so one that is not deterministic is computed first.
+        PlanBuilder filters = new PlanBuilder(input, context);
+        calls.replaceAll((_, use) -> use.filter() == null || CallProperties.isDeterministic(use.filter())
+                ? use
+                : use.withFilter(filters.addColumn(use.filter())));
+        PlanBuilder arguments = new PlanBuilder(filters.build(), context);
         groupingSets.forEach(set -> set.forEach(key -> keys.computeIfAbsent(key, arguments::addColumn)));
         ungroupedSymbols.addAll(input.outputs());
         keys.values().forEach(ungroupedSymbols::remove);
@@ -126,10 +142,13 @@ public final class AggregationBuilder {
         calls.forEach((output, use) -> aggregateCalls.add(new AggregateCall(
                 output,
                 use.call().name(),
-                arguments.addColumns(use.call().arguments()),
+                arguments.addColumns(
+                        use.call().arguments().stream().map(use::guardArgument).toList()),
                 use.distinct(),
                 use.filter() == null ? null : arguments.addColumn(use.filter()),
-                arguments.addSortKeys(use.orderBy()))));
+                arguments.addSortKeys(use.orderBy().stream()
+                        .map(key -> key.map(use::guardArgument))
+                        .toList()))));
         return new Aggregate(arguments.build(), List.copyOf(keys.values()), sets, aggregateCalls, buildGroupings());
     }
 

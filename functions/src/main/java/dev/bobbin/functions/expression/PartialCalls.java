@@ -1,0 +1,107 @@
+package dev.bobbin.functions.expression;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
+import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.TypeCoercion;
+import dev.bobbin.core.type.Types;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.FunctionRegistry;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expression.Call;
+import dev.bobbin.plan.expression.Expression.Literal;
+import dev.bobbin.plan.expression.Operators;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Decides whether a call can reject ordinary values, which queries guard against with a filter or a join. Every function and
+ * cast can, unless it is listed here.
+ */
+final class PartialCalls {
+    /** These fail only on an overflow or a size limit. */
+    private static final Set<String> TOTAL_FUNCTIONS = splitNames("""
+            $add $subtract $multiply $negate $equal $not_equal $not_distinct $call_site $row_value $pattern_locate
+            abs acos asin atan atan2 cbrt ceiling cos cosh degrees exp floor is_finite is_infinite is_nan ln log log10 log2 power
+            radians round sign sin sinh sqrt tan tanh truncate bitwise_and bitwise_not bitwise_or bitwise_xor
+            concat concat_ws ends_with length lower ltrim replace reverse rtrim starts_with substring trim upper
+            crc32 md5 sha1 sha256 sha512 to_base64 to_hex to_utf8 url_encode xxhash64 json_format
+            day_of_week day_of_year hour last_day_of_month millisecond minute second to_iso8601 to_milliseconds to_unixtime
+            week year_of_week timezone timezone_hour timezone_minute
+            all_match any_match array_distinct cardinality filter flatten map_keys map_values none_match transform transform_values""");
+
+    /** These reject only values of their first argument, which is a unit. */
+    private static final Set<String> UNIT_FUNCTIONS = splitNames("date_add date_diff date_trunc");
+
+    /** These accept any value of their first argument. */
+    private static final Set<String> OPTION_FUNCTIONS = splitNames("""
+            $at_time_zone $like at_timezone with_timezone date_format format_datetime lpad rpad split split_part strpos
+            regexp_count regexp_extract regexp_extract_all regexp_like regexp_replace regexp_split json_extract json_extract_scalar
+            from_unixtime from_utf8""");
+
+    private PartialCalls() {}
+
+    /** An invalid literal fails for every row, so no guard can have excluded it. */
+    static boolean isPartial(Call call) {
+        if (CallProperties.neverFails(call)) {
+            return false;
+        }
+        List<Expression> arguments = call.arguments();
+        return switch (call.name()) {
+            case Operators.DIVIDE, Operators.MODULUS, "mod" ->
+                !Types.isFloatingPoint(call.type())
+                        && !(arguments.get(1) instanceof Literal divisor && !isZero(divisor.value()));
+            case Operators.CAST, "date" -> isPartialCast(arguments.getFirst().type(), call.type());
+            case Operators.FAIL -> true;
+            // Only the array index 0 is invalid, and a row pattern locates no row there.
+            case "element_at" ->
+                arguments.getFirst().type() instanceof ArrayType
+                        && !hasLiteralOptions(call)
+                        && !(arguments.getLast() instanceof Call index
+                                && index.name().equals("$pattern_locate"));
+            case "greatest", "least" -> !CallProperties.hasScalarArguments(call);
+            case String name when UNIT_FUNCTIONS.contains(name) -> !(arguments.getFirst() instanceof Literal);
+            case String name when OPTION_FUNCTIONS.contains(name) -> !hasLiteralOptions(call);
+            // The other special forms, such as ROW and TRY_CAST, are not in the registry.
+            default ->
+                !arguments.isEmpty()
+                        && !TOTAL_FUNCTIONS.contains(call.name())
+                        && FunctionRegistry.getKind(call.name()).isPresent();
+        };
+    }
+
+    private static boolean hasLiteralOptions(Call call) {
+        return call.arguments().stream().skip(1).allMatch(Literal.class::isInstance);
+    }
+
+    private static boolean isPartialCast(Type source, Type target) {
+        if (source instanceof ArrayType from && target instanceof ArrayType to) {
+            return isPartialCast(from.elementType(), to.elementType());
+        }
+        if (source instanceof RowType from && target instanceof RowType to) {
+            return Streams.zip(from.getFieldTypes().stream(), to.getFieldTypes().stream(), PartialCalls::isPartialCast)
+                    .anyMatch(Boolean::booleanValue);
+        }
+        boolean hasSmallRange = target == SimpleType.TINYINT || target == SimpleType.SMALLINT;
+        return !(TypeCoercion.canCoerce(source, target)
+                || (Types.isText(source) && Types.isText(target))
+                || (Types.isDateTime(source) && Types.isDateTime(target))
+                || (Types.isNumeric(source) && Types.isNumeric(target) && !hasSmallRange)
+                || source == SimpleType.BOOLEAN
+                || (source != SimpleType.JSON && target.equals(VarcharType.VARCHAR)));
+    }
+
+    private static boolean isZero(Value value) {
+        return value.equals(Value.of(0)) || value.equals(new Value.Int128Value(0, 0));
+    }
+
+    private static Set<String> splitNames(String names) {
+        return ImmutableSet.copyOf(Splitter.on(CharMatcher.whitespace()).split(names));
+    }
+}

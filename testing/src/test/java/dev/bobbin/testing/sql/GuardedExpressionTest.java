@@ -1,0 +1,126 @@
+package dev.bobbin.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The rows of {@code refs} of kind 0 have values on which each statement fails, unless its other conditions drop them first. */
+class GuardedExpressionTest {
+    private static final LocalEngine ENGINE = LocalEngine.createWithTables(List.of(
+            """
+            CREATE TABLE refs AS SELECT id, id % 2 AS kind, id % 2 AS divisor, IF(id % 2 = 1, CAST(id AS varchar), 'n/a%') AS text,
+                IF(id % 2 = 1, 'UTC', 'local') AS zone, IF(id % 2 = 1, 1, 5000000000000000000) AS amount
+            FROM UNNEST(sequence(0, 999)) v(id)""",
+            "CREATE TABLE kinds AS SELECT * FROM (VALUES (BIGINT '0', 'note'), (1, 'order')) v(kind, name)",
+            "CREATE TABLE orders AS SELECT * FROM UNNEST(sequence(0, 9)) v(id)"));
+    private static final String ORDER_KIND = "SELECT kind FROM kinds WHERE name = 'order'";
+    private static final String ORDER_REFS = "refs r JOIN kinds k ON k.kind = r.kind AND k.name = 'order'";
+
+    @AfterAll
+    static void closeEngine() {
+        ENGINE.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CAST(text AS integer) > 0",
+                "10 / divisor > 0",
+                "mod(10, divisor) = 0",
+                "hour(at_timezone(TIMESTAMP '2024-01-01 00:00 UTC', zone)) = 0",
+                "url_decode(text) = text",
+                "element_at(ARRAY[7], divisor) = 7",
+                "split_part(text, ',', divisor) = text",
+                "CAST(ARRAY[text] AS array(integer)) <> ARRAY[0]",
+                "CAST(amount AS varchar(3)) = '1'"
+            })
+    void conditionRunsAfterJoinsAndSubqueries(String condition) {
+        assertValue("SELECT count(*) FROM %s WHERE %s".formatted(ORDER_REFS, condition), 500);
+        assertValue("SELECT count(*) FROM refs WHERE %s AND kind IN (%s)".formatted(condition, ORDER_KIND), 500);
+        assertValue("SELECT count(*) FROM refs WHERE kind = (%s) AND %s".formatted(ORDER_KIND, condition), 500);
+        assertValue(
+                "SELECT count(*) FROM refs WHERE EXISTS (%s AND kind = refs.kind) AND %s"
+                        .formatted(ORDER_KIND, condition),
+                500);
+    }
+
+    @Test
+    void correlatedSubqueryRunsForTheRemainingRows() {
+        String sql = "SELECT sum((SELECT count(*) FROM orders o WHERE o.id < 10 / r.divisor)) FROM ";
+        assertValue(sql + ORDER_REFS, 5000);
+        assertValue(sql + "refs r WHERE kind IN (" + ORDER_KIND + ")", 5000);
+        assertValue(sql + "(TABLE refs ORDER BY divisor DESC LIMIT 5) r", 50);
+    }
+
+    @Test
+    void domainOfACorrelationEvaluatesNothingForDroppedRows() {
+        String sql =
+                "SELECT sum((SELECT count(*) FROM orders o WHERE o.id < bound)) FROM (SELECT %s AS bound FROM %s WHERE %s)";
+        assertValue(sql.formatted("10 / divisor", ORDER_REFS, "true"), 5000);
+        assertValue(sql.formatted("divisor", ORDER_REFS, "10 / divisor > 0"), 500);
+    }
+
+    @Test
+    void conditionOfASubqueryRunsAfterItsCorrelation() {
+        String from = "FROM refs r WHERE r.kind = k.kind AND CAST(text AS integer) > 990";
+        assertValue("SELECT count(*) FROM kinds k WHERE name = 'order' AND EXISTS (SELECT 1 " + from + ")", 1);
+        assertValue("SELECT (SELECT count(*) " + from + ") FROM kinds k WHERE name = 'order'", 5);
+    }
+
+    @Test
+    void conditionThatCanFailStillGuardsASubquery() {
+        assertValue(
+                "SELECT count(*) FROM refs r WHERE 10 / (2 - kind) = 10 AND (SELECT id FROM orders WHERE id % 2 = r.kind AND id < 3) = 1",
+                500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                ORDER_REFS + " JOIN orders o ON o.id = CAST(r.text AS integer)",
+                "orders o, refs r, kinds k WHERE o.id = CAST(r.text AS integer) AND k.kind = r.kind AND k.name = 'order'",
+                "orders o JOIN refs r ON o.id = CAST(r.text AS integer) WHERE r.kind IN (" + ORDER_KIND + ")"
+            })
+    void joinKeyIsComputedAfterTheOtherJoins(String from) {
+        assertValue("SELECT count(*) FROM " + from, 5);
+    }
+
+    @Test
+    void failingConditionFailsForARowThatNothingDrops() {
+        assertThat(ENGINE.execute(
+                                "SELECT count(*) FROM refs r JOIN kinds k ON k.kind = r.kind JOIN orders o ON o.id = CAST(r.text AS integer)")
+                        .errorName())
+                .isEqualTo("INVALID_CAST_ARGUMENT");
+    }
+
+    @Test
+    void aggregateArgumentIsComputedForTheRowsOfItsFilter() {
+        assertValue("SELECT max(CAST(text AS integer)) FILTER (WHERE kind = 1) FROM refs", 999);
+        assertValue(
+                "SELECT sum(DISTINCT amount * 2) FILTER (WHERE kind = 1 AND random() < 2) FROM refs GROUP BY id < 0",
+                2);
+        assertValue("SELECT array_agg(id ORDER BY CAST(text AS integer)) FILTER (WHERE kind = 1)[1] FROM refs", 1);
+        assertValue(
+                "SELECT odd FROM (SELECT kind, text FROM refs) PIVOT (max(CAST(text AS integer)) FOR kind IN (1 AS odd))",
+                999);
+    }
+
+    @Test
+    @ExpectedFailure("overflow-before-join")
+    void overflowIsNotRaisedForARowThatAJoinDrops() {
+        assertValue("SELECT count(*) FROM %s WHERE amount * 2 = 2".formatted(ORDER_REFS), 500);
+    }
+
+    private static void assertValue(String sql, long expected) {
+        StatementOutcome outcome = ENGINE.execute(sql);
+        assertThat(outcome.toLines(true))
+                .as("%s %s", sql, outcome.errorMessage())
+                .hasSize(2)
+                .endsWith("[" + expected + "]");
+    }
+}
