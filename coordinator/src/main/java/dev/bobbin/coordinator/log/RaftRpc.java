@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.log;
 
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.coordinator.log.RaftMessage.Call;
 import dev.bobbin.coordinator.log.RaftMessage.Operation;
 import dev.bobbin.coordinator.log.RaftMessage.Reply;
@@ -18,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -34,6 +36,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
+import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +49,9 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     private final StartupProof proof;
     private final LogIdentity identity;
     private final Map<RaftPeerId, Replication> replications = new ConcurrentHashMap<>();
+
+    @GuardedBy("this")
+    private long receivedSnapshotIndex = -1;
 
     /** Ratis's state of this member's latest leadership, and of one follower in it. */
     private record Replication(LeaderState leader, FollowerInfo follower) {}
@@ -113,7 +119,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
             case INSTALL_SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.request());
                 checkLeader(division, request.getLeaderTerm());
-                yield server.installSnapshot(request);
+                yield receiveSnapshotChunk(division, request);
             }
             case START_ELECTION ->
                 server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.request()));
@@ -203,6 +209,21 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public void close() {}
+
+    /** Ratis never loads a snapshot that arrives while it loads another, and then applies no entry again. The leader retries. */
+    private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
+            RaftServer.Division division, InstallSnapshotRequestProto request) throws IOException {
+        if (division.getInfo().getLastAppliedIndex() < receivedSnapshotIndex
+                || division.getStateMachine().getLifeCycleState() == LifeCycle.State.STARTING) {
+            throw new MemberLinks.CallFailedException(
+                    "The member is still loading the snapshot at index " + receivedSnapshotIndex);
+        }
+        InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
+        if (request.getSnapshotChunk().getDone() && reply.getResult() == InstallSnapshotResult.SUCCESS) {
+            receivedSnapshotIndex = request.getSnapshotChunk().getTermIndex().getIndex();
+        }
+        return reply;
+    }
 
     private RequestVoteRequestProto checkVote(RequestVoteRequestProto request) throws IOException {
         VoteGate gate = proof.awaitGate();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,6 +104,48 @@ class DamagedLogTest {
         Member leader = commitLargeEntries(20);
         damageFiles(leader.index, "log_\\d+-\\d+", Damage.FLIP_BIT);
         assertThat(wipeFollowerAndWait(leader).installedSnapshotCount).isPositive();
+    }
+
+    @Test
+    void aFollowerCatchesUpIfASecondSnapshotIsSentWhileItLoadsTheFirst() throws Exception {
+        startCluster(SNAPSHOT_INTERVAL);
+        Member leader = truncateLog();
+        int follower = (leader.index + 1) % LogCluster.MEMBER_COUNT;
+        CompletableFuture<Void> loadStarted = new CompletableFuture<>();
+        CompletableFuture<Void> loadResumed = new CompletableFuture<>();
+        CompletableFuture<Void> networkResumed = new CompletableFuture<>();
+        cluster.stop(follower);
+        cluster.wipe(follower);
+        cluster.beforeSnapshotLoad = () -> {
+            loadStarted.complete(null);
+            loadResumed.join();
+        };
+        try {
+            cluster.start(follower);
+            waitUntil("the first snapshot to arrive", loadStarted::isDone);
+            cluster.getMember(follower).transport.getScheduler().execute(networkResumed::join);
+            truncateLog();
+            networkResumed.complete(null);
+            // A refused snapshot leaves no state to wait for.
+            Thread.sleep(3000);
+        } finally {
+            networkResumed.complete(null);
+            loadResumed.complete(null);
+        }
+
+        commitNames(1);
+        waitForAllMembers();
+    }
+
+    /** Commits entries until the leader has replaced its closed segments with a snapshot, and returns it. */
+    private Member truncateLog() {
+        Member leader = commitLargeEntries(6);
+        List<Path> segments = findFiles(leader.index, "log_\\d+-\\d+");
+        waitUntil("a snapshot to replace the segments", () -> {
+            commitNames(1);
+            return segments.stream().noneMatch(Files::exists);
+        });
+        return leader;
     }
 
     private void startCluster(int snapshotInterval) throws IOException {

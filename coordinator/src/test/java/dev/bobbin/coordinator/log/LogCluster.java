@@ -73,9 +73,12 @@ final class LogCluster implements AutoCloseable {
         }
 
         @Override
-        public synchronized void onSnapshotInstalled(ClusterState.Snapshot snapshot) {
-            state = new ClusterState(snapshot);
-            installedSnapshotCount++;
+        public void onSnapshotInstalled(ClusterState.Snapshot snapshot) {
+            beforeSnapshotLoad.run();
+            synchronized (this) {
+                state = new ClusterState(snapshot);
+                installedSnapshotCount++;
+            }
         }
 
         @Override
@@ -97,6 +100,8 @@ final class LogCluster implements AutoCloseable {
     final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     /** The time of new entries, which becomes the ID of a new log. */
     long epochMillis = 1;
+
+    volatile Runnable beforeSnapshotLoad = () -> {};
 
     private final Path root;
     private final Map<String, String> overrides;
