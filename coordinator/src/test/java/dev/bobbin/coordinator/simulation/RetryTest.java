@@ -233,6 +233,23 @@ class RetryTest {
     }
 
     @Test
+    void queriesOutlastTheDrainOfTheOnlyWorker() {
+        options.workerCount = 1;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedWorker worker = cluster.workers.getFirst();
+        SimulatedClient running = cluster.submit(QuerySpec.createChain(1, 1, 300_000));
+        cluster.events.runFor(1000);
+        var _ = cluster.getLeaderRequests().setDraining(worker.id, true);
+        SimulatedClient waiting = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.runUntilDone(running);
+        var _ = cluster.getLeaderRequests().setDraining(worker.id, false);
+        cluster.runUntilDone(waiting);
+
+        assertThat(cluster.clients)
+                .allSatisfy(client -> assertThat(client.failure).isNull());
+    }
+
+    @Test
     void workerThatIsDrainedWhileDeadGetsNoAttemptsWhenItReturns() {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         SimulatedWorker worker = cluster.workers.getFirst();

@@ -208,7 +208,7 @@ final class Leader {
         tasks.replaceStragglers();
         if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
             queries.refreshGroups();
-            deadlines.checkDeadlines(reporter.findUnavailableReason());
+            deadlines.checkDeadlines(reporter.findOutageReason());
             endedQueries.expireQueries();
             quotas.enforceQuotas();
             shortages.failOversizedQueries();

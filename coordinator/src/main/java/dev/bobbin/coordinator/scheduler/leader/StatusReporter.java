@@ -83,6 +83,18 @@ final class StatusReporter {
                         .formatted(spool.getNodes().getWritable().size(), ClusterState.REPLICA_COUNT);
     }
 
+    /**
+     * Like {@link #findUnavailableReason}, but null while the only problem is that the workers drain and still run attempts. A rolling restart
+     * activates them again when those end.
+     */
+    @Nullable
+    String findOutageReason() {
+        boolean awaitsDrain = spool.getLogLossDetector().findLoss().isEmpty()
+                && spool.getNodes().canWrite()
+                && workers.getAll().stream().anyMatch(worker -> workers.getNodeState(worker) == NodeState.DRAINING);
+        return awaitsDrain ? null : findUnavailableReason();
+    }
+
     QueryStatus createStatus(Query query) {
         Optional<QueryRun> run = queries.find(query.getId());
         QueryRegistered registration = query.getRegistration();
