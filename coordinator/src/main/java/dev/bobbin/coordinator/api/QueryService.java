@@ -73,4 +73,9 @@ public interface QueryService {
      * {@code draining} is false, undoes that. {@link NodeStatus#state} shows when the node can be stopped.
      */
     CompletableFuture<Void> setDraining(String nodeId, boolean draining);
+
+    CompletableFuture<Boolean> isClusterDraining();
+
+    /** Logs whether the gateways drain this cluster, so that it can refuse the statements of a gateway whose settings are stale. */
+    CompletableFuture<Void> setClusterDraining(boolean draining);
 }

@@ -53,6 +53,8 @@ public final class ClientServer implements AutoCloseable {
         routes.add("POST", queryPath + "/cancel", guard.apply(status::cancelQuery));
         routes.add("PUT", drainPath, guard.apply(call -> status.setDraining(call, true)));
         routes.add("DELETE", drainPath, guard.apply(call -> status.setDraining(call, false)));
+        routes.add("PUT", CoordinatorPaths.CLUSTER_DRAIN, guard.apply(_ -> status.setClusterDraining(true)));
+        routes.add("DELETE", CoordinatorPaths.CLUSTER_DRAIN, guard.apply(_ -> status.setClusterDraining(false)));
         MonitoringRoutes.addTo(routes, registry, status::findReadinessProblem);
         HttpServer.Options options = new HttpServer.Options(
                 false,

@@ -63,6 +63,10 @@ final class StatementEndpoints {
 
     HttpReply register(HttpCall call) throws InterruptedException {
         String sql = call.readBody();
+        if (call.findHeader(ProtocolHeaders.UNLESS_DRAINING).isPresent()
+                && ServiceCalls.await(service.isClusterDraining())) {
+            return HttpReply.ofText(HttpStatus.CONFLICT_409, "The cluster is draining");
+        }
         try {
             Session session =
                     SessionHeaders.parseSession(call.getHeaders(), System.currentTimeMillis(), random.nextLong());

@@ -72,6 +72,7 @@ final class StatusEndpoints {
     HttpReply listQueries(HttpCall call) throws InterruptedException {
         long endedSince = call.getLongQueryParameter("endedSince", 0);
         long now = System.currentTimeMillis();
+        boolean draining = ServiceCalls.await(service.isClusterDraining());
         List<QueryStatus> statuses = ServiceCalls.await(service.listQueries());
         List<QuerySummary> queries = statuses.stream()
                 .map(this::summarizeQuery)
@@ -81,7 +82,7 @@ final class StatusEndpoints {
                 .filter(QueryStatus::resultUnread)
                 .map(QueryStatus::queryId)
                 .toList();
-        return HttpReply.ofJson(new QueryListing(now, queries, unreadQueryIds));
+        return HttpReply.ofJson(new QueryListing(now, queries, unreadQueryIds, draining));
     }
 
     HttpReply getQuery(HttpCall call) throws InterruptedException {
@@ -139,6 +140,11 @@ final class StatusEndpoints {
         } catch (BobbinException e) {
             return HttpReply.ofText(HttpStatus.BAD_REQUEST_400, e.getFailure().message());
         }
+    }
+
+    HttpReply setClusterDraining(boolean draining) throws InterruptedException {
+        ServiceCalls.await(service.setClusterDraining(draining));
+        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 
     private QuerySummary summarizeQuery(QueryStatus status) {

@@ -134,6 +134,16 @@ final class SchedulerQueryService implements QueryService {
         return callLeader(requests -> requests.setDraining(nodeId, draining));
     }
 
+    @Override
+    public CompletableFuture<Boolean> isClusterDraining() {
+        return callLeader(requests -> CompletableFuture.completedFuture(requests.isClusterDraining()));
+    }
+
+    @Override
+    public CompletableFuture<Void> setClusterDraining(boolean draining) {
+        return callLeader(requests -> requests.setClusterDraining(draining));
+    }
+
     private CompletableFuture<Optional<byte[]>> readSpooledPage(PageKey key, PageLocation.InSpool location) {
         CompletableFuture<byte[]> earlyRead = location.partition() == 0
                 ? firstPages.asMap().remove(location.object().attemptId())

@@ -6,6 +6,7 @@ import dev.bobbin.coordinator.state.LogRecord.ChangeCleanedUp;
 import dev.bobbin.coordinator.state.LogRecord.ChangePrepared;
 import dev.bobbin.coordinator.state.LogRecord.Chunk;
 import dev.bobbin.coordinator.state.LogRecord.ClockStepped;
+import dev.bobbin.coordinator.state.LogRecord.ClusterDrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.CommitFailed;
 import dev.bobbin.coordinator.state.LogRecord.CommitPermitted;
 import dev.bobbin.coordinator.state.LogRecord.DrainChanged;
@@ -76,6 +77,7 @@ public final class ClusterState {
             List<WorkerInfo> knownWorkers,
             List<SpoolEndpoint> spoolNodes,
             List<String> drainingNodeIds,
+            boolean clusterDraining,
             List<Chunk> chunks) {}
 
     private final Map<QueryId, Query> queries = new LinkedHashMap<>();
@@ -88,6 +90,7 @@ public final class ClusterState {
     private final SortedSet<String> drainingNodeIds = new TreeSet<>();
     private final List<Chunk> chunks = new ArrayList<>();
     private @Nullable LeaderElected leader;
+    private boolean clusterDraining;
     private long logId;
     private long sequence;
     private long latestEpochMillis;
@@ -106,6 +109,7 @@ public final class ClusterState {
         snapshot.knownWorkers().forEach(worker -> knownWorkers.put(worker.nodeId(), worker));
         snapshot.spoolNodes().forEach(endpoint -> spoolNodes.put(endpoint.nodeId(), endpoint));
         drainingNodeIds.addAll(snapshot.drainingNodeIds());
+        clusterDraining = snapshot.clusterDraining();
         chunks.addAll(snapshot.chunks());
     }
 
@@ -121,6 +125,7 @@ public final class ClusterState {
                 List.copyOf(knownWorkers.values()),
                 List.copyOf(spoolNodes.values()),
                 List.copyOf(drainingNodeIds),
+                clusterDraining,
                 List.copyOf(chunks));
     }
 
@@ -199,6 +204,10 @@ public final class ClusterState {
         return Collections.unmodifiableMap(spoolNodes);
     }
 
+    public boolean isClusterDraining() {
+        return clusterDraining;
+    }
+
     public boolean isDraining(String nodeId) {
         return drainingNodeIds.contains(nodeId);
     }
@@ -270,6 +279,7 @@ public final class ClusterState {
             case SpoolNodeRegistered(SpoolEndpoint endpoint) -> registerSpoolNode(endpoint, transitions);
             case DrainChanged drain when drain.draining() -> drainingNodeIds.add(drain.nodeId());
             case DrainChanged drain -> drainingNodeIds.remove(drain.nodeId());
+            case ClusterDrainChanged(boolean draining) -> clusterDraining = draining;
             case QueryRegistered registered ->
                 effects.queries()
                         .add(queries.computeIfAbsent(registered.queryId(), _ -> new Query(registered, epochMillis)));

@@ -62,6 +62,9 @@ public sealed interface LogRecord {
 
     record DrainChanged(String nodeId, boolean draining) implements LogRecord {}
 
+    /** A copy of the gateways' drain of the whole cluster, for a gateway that cannot read it from their store. */
+    record ClusterDrainChanged(boolean draining) implements LogRecord {}
+
     /** The leader is about to resume these queries, which it had deferred. See {@link Resumption}. */
     record ResumptionStarted(List<QueryId> queryIds) implements LogRecord {}
 

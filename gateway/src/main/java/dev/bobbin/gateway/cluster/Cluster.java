@@ -13,10 +13,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's connection to one cluster, and what it knows about that cluster's queries. */
 public final class Cluster implements AutoCloseable {
@@ -39,20 +42,33 @@ public final class Cluster implements AutoCloseable {
     private final LeaderClient leader;
     private final LiveQueryTracker liveQueries = new LiveQueryTracker();
     private final Consumer<QuerySummary> stateListener;
+    private final BooleanSupplier definitionCurrent;
     private final PeriodicTask lister;
     private volatile ClusterDefinition definition;
     private volatile long listingRequestEpochMillis;
     /** The queries of the latest listing that are live or have an unread result. */
     private volatile List<QueryId> listedBlockingIds = List.of();
 
+    /** Whether the last two listings show the drain, so that the cluster refuses a gateway that has missed it. */
+    private volatile boolean drainLogged;
+
     // Only the thread of lister accesses these fields.
+    private boolean listedDraining;
     private Map<QueryId, String> listedStates = Map.of();
     private long listedTerm;
     private long endedSinceEpochMillis;
 
-    /** @param stateListener receives a query when it is first listed and whenever its state changes */
-    Cluster(ClusterDefinition definition, InternalHttpClient client, Consumer<QuerySummary> stateListener) {
+    /**
+     * @param stateListener receives a query when it is first listed and whenever its state changes
+     * @param definitionCurrent whether the definition was read from the store just now
+     */
+    Cluster(
+            ClusterDefinition definition,
+            InternalHttpClient client,
+            Consumer<QuerySummary> stateListener,
+            BooleanSupplier definitionCurrent) {
         this.definition = definition;
+        this.definitionCurrent = definitionCurrent;
         this.stateListener = stateListener;
         leader = new LeaderClient(definition.id(), definition.coordinators(), client);
         lister = new PeriodicTask("list-queries-" + definition.id(), LISTING_INTERVAL, this::listQueries).start();
@@ -100,7 +116,7 @@ public final class Cluster implements AutoCloseable {
         }
         boolean listedSinceDrain =
                 listingRequestEpochMillis > current.drainStartEpochMillis() + DRAIN_PROPAGATION_TIME.toMillis();
-        return listedSinceDrain && listBlockingQueryIds().isEmpty() ? State.DRAINED : State.DRAINING;
+        return listedSinceDrain && drainLogged && listBlockingQueryIds().isEmpty() ? State.DRAINED : State.DRAINING;
     }
 
     /** Returns the queries that a drain waits for: the live ones, and those with an unread result. */
@@ -146,6 +162,21 @@ public final class Cluster implements AutoCloseable {
         listedTerm = report.get().term();
         endedSinceEpochMillis = listing.epochMillis() - LISTING_OVERLAP.toMillis();
         listingRequestEpochMillis = requestEpochMillis;
+        synchronizeDrain(listing.draining());
+    }
+
+    /** @param clusterDraining null if the cluster's release does not log drains */
+    private void synchronizeDrain(@Nullable Boolean clusterDraining) throws InterruptedException {
+        boolean draining = definition.isDraining();
+        boolean previouslyDraining = listedDraining;
+        listedDraining = Objects.requireNonNullElse(clusterDraining, draining);
+        drainLogged = previouslyDraining && listedDraining;
+        if (listedDraining != draining && definitionCurrent.getAsBoolean()) {
+            // The next listing shows whether it has taken effect.
+            var _ = leader.sendOnce(
+                    OutgoingRequest.of(draining ? "PUT" : "DELETE", CoordinatorPaths.CLUSTER_DRAIN),
+                    Deadline.after(MAX_LISTING_AGE));
+        }
     }
 
     @Override

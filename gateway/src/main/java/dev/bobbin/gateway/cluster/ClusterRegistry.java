@@ -1,7 +1,9 @@
 package dev.bobbin.gateway.cluster;
 
+import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.InternalHttpClient;
 import dev.bobbin.http.protocol.QuerySummary;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -12,9 +14,13 @@ import java.util.function.Consumer;
 
 /** The clusters that this gateway is connected to. */
 public final class ClusterRegistry implements AutoCloseable {
+    /** Less than the time for which a drain waits for the gateways to read it. */
+    private static final Duration MAX_DEFINITION_AGE = Duration.ofSeconds(2);
+
     private final InternalHttpClient client;
     private final Consumer<QuerySummary> stateListener;
     private volatile SortedMap<String, Cluster> clusters = new TreeMap<>();
+    private volatile Deadline definitionExpiry = Deadline.after(Duration.ZERO);
 
     /** @param stateListener receives a query when a cluster first lists it and whenever its state changes */
     public ClusterRegistry(InternalHttpClient client, Consumer<QuerySummary> stateListener) {
@@ -31,6 +37,16 @@ public final class ClusterRegistry implements AutoCloseable {
         return clusters.values();
     }
 
+    /** Records that the definitions are those of a read of the store that began {@code age} ago. */
+    public void confirmDefinitions(Duration age) {
+        definitionExpiry = Deadline.after(MAX_DEFINITION_AGE.minus(age));
+    }
+
+    /** Returns false if this gateway may have missed a drain, as while it cannot reach the store. */
+    public boolean hasCurrentDefinitions() {
+        return !definitionExpiry.hasPassed();
+    }
+
     /** Connects to new clusters, updates the known ones, and disconnects from those that are not in the list. */
     public synchronized void setDefinitions(Collection<ClusterDefinition> definitions) {
         SortedMap<String, Cluster> previous = clusters;
@@ -40,7 +56,7 @@ public final class ClusterRegistry implements AutoCloseable {
             if (cluster != null && cluster.getDefinition().coordinators().equals(definition.coordinators())) {
                 cluster.setDefinition(definition);
             } else {
-                cluster = new Cluster(definition, client, stateListener);
+                cluster = new Cluster(definition, client, stateListener, this::hasCurrentDefinitions);
             }
             next.put(definition.id(), cluster);
         }

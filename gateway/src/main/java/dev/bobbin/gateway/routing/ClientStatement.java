@@ -58,9 +58,13 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
                 .orElse(null);
     }
 
-    OutgoingRequest toRequest() {
-        return new OutgoingRequest(
-                "POST", StatementResponse.STATEMENT_PATH, createFields().add(ProtocolHeaders.BASE_URI, baseUri), sql);
+    /** @param unlessDraining whether a draining cluster must refuse the statement */
+    OutgoingRequest toRequest(boolean unlessDraining) {
+        HttpFields.Mutable fields = createFields().add(ProtocolHeaders.BASE_URI, baseUri);
+        if (unlessDraining) {
+            fields.add(ProtocolHeaders.UNLESS_DRAINING, "true");
+        }
+        return new OutgoingRequest("POST", StatementResponse.STATEMENT_PATH, fields, sql);
     }
 
     private HttpFields.Mutable createFields() {

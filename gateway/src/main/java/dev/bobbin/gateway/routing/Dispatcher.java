@@ -16,6 +16,7 @@ import dev.bobbin.gateway.history.HistoryBuffer;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,6 +115,7 @@ public final class Dispatcher {
         Optional<HttpReply> reply;
         try {
             reply = registerStatement(
+                    statement.toRequest(false),
                     statement,
                     settings.findCluster(clusterId)
                             .orElseThrow(() -> new BobbinException(
@@ -128,6 +131,7 @@ public final class Dispatcher {
 
     private DispatchResult dispatchToGroup(ClientStatement statement, String group, BooleanSupplier claim)
             throws InterruptedException {
+        boolean mayHaveMissedDrain = !clusters.hasCurrentDefinitions();
         List<Cluster> candidates = clusters.getAll().stream()
                 .filter(cluster -> cluster.getDefinition().routingGroup().equals(group))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -142,6 +146,7 @@ public final class Dispatcher {
         }
         HttpReply refusal = null;
         boolean failed = false;
+        boolean draining = false;
         for (Optional<Cluster> next = reserveCluster(candidates); next.isPresent(); next = reserveCluster(candidates)) {
             Cluster cluster = next.get();
             candidates.remove(cluster);
@@ -149,9 +154,12 @@ public final class Dispatcher {
                 if (!claim.getAsBoolean()) {
                     return CLAIMED_ELSEWHERE;
                 }
-                Optional<HttpReply> reply = registerStatement(statement, cluster);
+                Optional<HttpReply> reply =
+                        registerStatement(statement.toRequest(mayHaveMissedDrain), statement, cluster);
                 if (reply.isEmpty()) {
                     failed = true;
+                } else if (reply.get().status() == HttpStatus.CONFLICT_409) {
+                    draining = true;
                 } else if (reply.get().headers().contains(ProtocolHeaders.CLUSTER_REFUSAL)) {
                     refusal = reply.get();
                 } else {
@@ -163,6 +171,10 @@ public final class Dispatcher {
         }
         if (refusal != null) {
             return new DispatchResult.Answered(refusal);
+        }
+        if (draining && !failed) {
+            return new DispatchResult.Deferred(
+                    "Every available cluster of routing group '%s' is draining or full".formatted(group), false);
         }
         boolean outage = failed
                 || candidates.stream()
@@ -176,10 +188,9 @@ public final class Dispatcher {
     }
 
     /** A registration that is repeated or never answered is harmless, because a query starts on its first poll. */
-    private Optional<HttpReply> registerStatement(ClientStatement statement, Cluster cluster)
+    private Optional<HttpReply> registerStatement(OutgoingRequest request, ClientStatement statement, Cluster cluster)
             throws InterruptedException {
-        Optional<HttpReply> reply =
-                cluster.getLeader().sendOnce(statement.toRequest(), Deadline.after(REGISTRATION_TIMEOUT));
+        Optional<HttpReply> reply = cluster.getLeader().sendOnce(request, Deadline.after(REGISTRATION_TIMEOUT));
         reply.map(value -> value.headers().get(ProtocolHeaders.QUERY_ID)).ifPresent(queryId -> {
             QuerySummary query =
                     QuerySummary.ofQueued(new QueryId(queryId), statement.session(), statement.sql(), null);

@@ -112,6 +112,7 @@ public final class SettingsLoader implements AutoCloseable {
     }
 
     public synchronized void reload() {
+        long startNanos = System.nanoTime();
         Settings loaded;
         try {
             loaded = store.load();
@@ -125,6 +126,7 @@ public final class SettingsLoader implements AutoCloseable {
             applySettings(loaded);
             writeCache(loaded);
         }
+        clusters.confirmDefinitions(Duration.ofNanos(System.nanoTime() - startNanos));
     }
 
     private void applySettings(Settings loaded) {

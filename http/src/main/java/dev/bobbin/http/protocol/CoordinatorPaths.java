@@ -3,6 +3,7 @@ package dev.bobbin.http.protocol;
 /** The paths of a coordinator's status and administration endpoints. */
 public final class CoordinatorPaths {
     public static final String CLUSTER = "/v1/cluster";
+    public static final String CLUSTER_DRAIN = CLUSTER + "/drain";
     public static final String QUERIES = "/v1/query";
     public static final String NODES = "/v1/node";
 

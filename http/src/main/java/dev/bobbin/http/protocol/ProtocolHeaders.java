@@ -31,6 +31,8 @@ public final class ProtocolHeaders {
     public static final String REQUIRED_OWNER = "X-Bobbin-Required-Owner";
     /** In a POST: the client is sent the ID of the started query instead of its result. */
     public static final String SUBMIT_ONLY = "X-Bobbin-Submit-Only";
+    /** In a POST: the gateway may have missed a drain, so a draining cluster answers with status 409. */
+    public static final String UNLESS_DRAINING = "X-Bobbin-Unless-Draining";
 
     /** In the response to a POST: the ID of the registered query. It is absent if the query was refused. */
     public static final String QUERY_ID = "X-Bobbin-Query-Id";

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epochMillis the leader's clock before it made the list
  * @param unreadQueryIds the finished queries whose result a client may still need; null from a cluster of release 0.2.0 or earlier
+ * @param draining whether the cluster has logged the gateways' drain; null from those releases too
  */
 public record QueryListing(
         long epochMillis,
         List<QuerySummary> queries,
-        @Nullable List<QueryId> unreadQueryIds) {}
+        @Nullable List<QueryId> unreadQueryIds,
+        @Nullable Boolean draining) {}

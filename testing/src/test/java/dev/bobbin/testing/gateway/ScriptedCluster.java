@@ -42,6 +42,7 @@ final class ScriptedCluster implements AutoCloseable {
     final Map<QueryId, ScriptedQuery> queries = new ConcurrentHashMap<>();
     final AtomicInteger misroutedCount = new AtomicInteger();
     volatile Failure refusal;
+    volatile boolean draining;
     volatile int threadCount = 8;
     volatile List<NodeStatus> nodes = List.of();
     volatile Function<QueryStatus, QueryDetails> details = status -> new QueryDetails(status, List.of(), List.of());
@@ -225,6 +226,19 @@ final class ScriptedCluster implements AutoCloseable {
                             0,
                             0,
                             nodes));
+        }
+
+        @Override
+        public CompletableFuture<Boolean> isClusterDraining() {
+            return callLeader(() -> completedFuture(draining));
+        }
+
+        @Override
+        public CompletableFuture<Void> setClusterDraining(boolean newDraining) {
+            return callLeader(() -> {
+                draining = newDraining;
+                return completedFuture(null);
+            });
         }
 
         @Override

@@ -16,6 +16,7 @@ import dev.bobbin.coordinator.scheduler.step.StatementStarter;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
 import dev.bobbin.coordinator.state.LogRecord.Barrier;
+import dev.bobbin.coordinator.state.LogRecord.ClusterDrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.DrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
@@ -241,6 +242,16 @@ public final class ClientRequests {
             spool.getNodes().find(nodeId).ifPresent(spool::onDrainChanged);
             response.complete(null);
         });
+        return response;
+    }
+
+    public boolean isClusterDraining() {
+        return context.getState().isClusterDraining();
+    }
+
+    public CompletableFuture<Void> setClusterDraining(boolean draining) {
+        CompletableFuture<Void> response = trackResponse(new CompletableFuture<>());
+        context.getLog().append(new ClusterDrainChanged(draining), () -> response.complete(null));
         return response;
     }
 
