@@ -17,8 +17,11 @@ record FileBucket(int fieldId, int count, int index) {
     /** The library exposes the bucket count only in the transform's name. */
     private static final Pattern BUCKET_TRANSFORM = Pattern.compile("bucket\\[(\\d+)]");
 
-    /** The types whose values are equal exactly if the bytes that the transform hashes are. */
-    private static final Set<TypeID> KEY_TYPES = Set.of(TypeID.INTEGER, TypeID.LONG, TypeID.DATE, TypeID.STRING);
+    /**
+     * The types whose equal values are in the same bucket, whichever engine wrote them. Text is not one: for bytes that are
+     * not valid UTF-8, some engines hash the bytes and others their replacement characters.
+     */
+    private static final Set<TypeID> KEY_TYPES = Set.of(TypeID.INTEGER, TypeID.LONG, TypeID.DATE);
 
     static List<FileBucket> listBuckets(FileScanTask task) {
         PartitionSpec spec = task.spec();

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.scan;
 
 import com.google.common.base.Utf8;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.parquet.type.WriterCalendar;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.SimpleType;
@@ -156,7 +157,7 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
     }
 
     private static Optional<Expression> compareDays(Operation operation, String name, List<Object> days) {
-        if (days.stream().anyMatch(day -> Math.abs((long) day) > MAX_TIMESTAMP_DAY)) {
+        if (!days.stream().allMatch(day -> isComparable(TimeUnit.DAYS.toMicros((long) day)))) {
             return Optional.empty();
         }
         Stream<Expression> alternatives = days.stream().map(day -> {
@@ -186,7 +187,10 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
                 .map(field -> ManifestScanner.getFieldName(field.fieldId()));
     }
 
-    /** Floating-point values are left out, because Iceberg orders NaN and negative zero differently from SQL. */
+    /**
+     * Floating-point values are left out, because Iceberg orders NaN and negative zero differently from SQL. So are early dates
+     * and timestamps, because the bounds of an imported file are in its {@link WriterCalendar}.
+     */
     private static Optional<Object> toObject(Literal literal) {
         Type type = literal.type();
         return Optional.ofNullable(
@@ -197,19 +201,22 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
                     case Value.LongValue(long value)
                     when type instanceof DecimalType decimal -> BigDecimal.valueOf(value, decimal.scale());
                     case Value.LongValue(long value)
-                    when type instanceof TimestampType -> isTransformable(value) ? (Object) value : null;
+                    when type instanceof TimestampType -> isComparable(value) ? (Object) value : null;
+                    case Value.LongValue(long day)
+                    when type == SimpleType.DATE -> day >= WriterCalendar.FIRST_GREGORIAN_DAY ? (Object) day : null;
                     case Value.LongValue(long value) when !(type instanceof TimeType) -> value;
                     case Value.Int128Value value
                     when type instanceof DecimalType decimal -> new BigDecimal(value.toBigInteger(), decimal.scale());
                     case Value.Int128Value value
                     when type instanceof TimestampType timestamp
                             && timestamp.precision() <= 6
-                            && isTransformable(value.high()) -> value.high();
+                            && isComparable(value.high()) -> value.high();
                     default -> null;
                 });
     }
 
-    private static boolean isTransformable(long epochMicros) {
-        return Math.abs(TimeUnit.MICROSECONDS.toDays(epochMicros)) <= MAX_TIMESTAMP_DAY;
+    private static boolean isComparable(long epochMicros) {
+        return epochMicros >= WriterCalendar.FIRST_UNAMBIGUOUS_MICROSECOND
+                && TimeUnit.MICROSECONDS.toDays(epochMicros) <= MAX_TIMESTAMP_DAY;
     }
 }

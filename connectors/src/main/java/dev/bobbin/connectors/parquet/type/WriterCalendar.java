@@ -23,10 +23,10 @@ public enum WriterCalendar {
     /** The writer's versions differ and the file does not tell which one wrote it, so early values are refused. */
     UNKNOWN;
 
-    private static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
+    public static final long FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15).toEpochDay();
 
     /** Before 1900, the {@code java.util.TimeZone} of legacy writers has other offsets than the time zone database. */
-    private static final long FIRST_UNAMBIGUOUS_MICROSECOND =
+    public static final long FIRST_UNAMBIGUOUS_MICROSECOND =
             TimeUnit.DAYS.toMicros(LocalDate.of(1900, 1, 1).toEpochDay());
 
     /** The number of days from 0000-03-01 in the Julian calendar to 1970-01-01. */
