@@ -98,7 +98,7 @@ final class KnownDifferences {
     private static boolean isAnsweredOnlyByBobbin(Call call) {
         return (call.name().matches("\\$(add|subtract|multiply|divide|modulus)|mod")
                         && call.type() instanceof DecimalType)
-                || call.name().matches("round|strpos|contains|date_add|format_datetime|parse_(presto_)?data_size");
+                || call.name().matches("round|strpos|contains|date_add|parse_(presto_)?data_size");
     }
 
     private static boolean exceedsPrecision(Call call, List<Value> operands, DecimalType type) {

@@ -26,7 +26,7 @@ public enum Format {
     SPOOL_STORAGE(4),
     PARTITION_HASH(3),
     BLOCK_ENCODING(3),
-    AGGREGATE_STATE(3);
+    AGGREGATE_STATE(4);
 
     private final int version;
 

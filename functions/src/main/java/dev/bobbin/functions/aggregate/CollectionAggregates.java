@@ -22,7 +22,7 @@ import dev.bobbin.functions.kernel.Output;
 import dev.bobbin.functions.kernel.ValueSet;
 import dev.bobbin.functions.signature.Declarations;
 import dev.bobbin.functions.signature.Overload;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -93,9 +93,8 @@ public final class CollectionAggregates {
                     .addAggregate(
                             "(bigint, %s, bigint) -> map(%s, bigint)".formatted(key, key),
                             (types, type) -> new Definition(
-                                    RowType.of(List.of(types.get(1), BIGINT, BIGINT, BIGINT)),
-                                    arguments ->
-                                            loadCounts(arguments, 1, arguments.getColumn(0), arguments.getColumn(2)),
+                                    RowType.of(List.of(types.get(1), BIGINT, BIGINT, BIGINT, BIGINT)),
+                                    arguments -> loadCounts(arguments),
                                     rows -> sumCounts(rows, Math.max(getPositive(rows, 2), getPositive(rows, 3))),
                                     (rows, out) -> writeEntries(rows, Math.min(rows.size(), getPositive(rows, 2)), out),
                                     type));
@@ -116,11 +115,12 @@ public final class CollectionAggregates {
                 resultType);
     }
 
-    private static LoadedRows loadCounts(Batch arguments, int keyIndex, Vector... parameters) {
-        List<Vector> columns = new ArrayList<>(
-                List.of(arguments.getColumn(keyIndex), ConstantVector.of(BIGINT, Value.of(1), arguments.rowCount())));
-        columns.addAll(List.of(parameters));
-        return LoadedRows.of(arguments.rowCount(), columns, arguments.getColumn(keyIndex));
+    /** The fields are the key, its count, the two numeric arguments, and its weight; see {@link #sumCounts}. */
+    private static LoadedRows loadCounts(Batch arguments) {
+        Vector keys = arguments.getColumn(1);
+        Vector ones = ConstantVector.of(BIGINT, Value.of(1), arguments.rowCount());
+        return LoadedRows.of(
+                arguments.rowCount(), List.of(keys, ones, arguments.getColumn(0), arguments.getColumn(2), ones), keys);
     }
 
     static long getPositive(Elements rows, int field) {
@@ -141,20 +141,32 @@ public final class CollectionAggregates {
         out.finish();
     }
 
-    /** Merges rows of key and count, and keeps the {@code capacity} most frequent keys, in descending order. */
+    /**
+     * Merges the rows of each key, and keeps {@code capacity} keys, in descending order of their counts. The weights are a
+     * Misra-Gries summary: the heaviest keys stay, and each loses the greatest weight that is dropped. So in any order of n
+     * input rows, a count is at most n / ({@code capacity} + 1) too low.
+     */
     private static int[] sumCounts(Elements rows, long capacity) {
         Elements keys = rows.getFields(0);
         Elements counts = rows.getFields(1);
+        Elements weights = rows.getFields(4);
         ValueSet distinctKeys = new ValueSet(keys.type());
-        long[] sums = new long[rows.size()];
+        long[] countSums = new long[rows.size()];
+        long[] weightSums = new long[rows.size()];
         for (int index = 0; index < rows.size(); index++) {
-            sums[distinctKeys.findOrAdd(keys, index)] += counts.getLong(index);
+            int number = distinctKeys.findOrAdd(keys, index);
+            countSums[number] += counts.getLong(index);
+            weightSums[number] += weights.getLong(index);
         }
-        int[] numbers = keys.getRange(0, distinctKeys.size()).sortIndexes((i, j) -> Long.compare(sums[j], sums[i]));
+        int[] numbers =
+                keys.getRange(0, distinctKeys.size()).sortIndexes((i, j) -> Long.compare(weightSums[j], weightSums[i]));
         int[] indexes = new int[(int) Math.min(capacity, numbers.length)];
+        long droppedWeight = indexes.length < numbers.length ? weightSums[numbers[indexes.length]] : 0;
+        IntArrays.mergeSort(numbers, 0, indexes.length, (i, j) -> Long.compare(countSums[j], countSums[i]));
         for (int i = 0; i < indexes.length; i++) {
             int row = distinctKeys.get(numbers[i]).start();
-            ((LongVector) counts.vector()).values()[row] = sums[numbers[i]];
+            ((LongVector) counts.vector()).values()[row] = countSums[numbers[i]];
+            ((LongVector) weights.vector()).values()[row] = weightSums[numbers[i]] - droppedWeight;
             indexes[i] = row - rows.start();
         }
         return indexes;

@@ -64,6 +64,10 @@ public final class StatisticalAggregates {
         public void initialize(double[] state, double y, double x) {
             state[1] = y;
             state[2] = x;
+            // As in CentralMoments, whichever row comes first.
+            state[3] = Double.isFinite(y) ? 0 : Double.NaN;
+            state[4] = Double.isFinite(x) ? 0 : Double.NaN;
+            state[5] = state[3] + state[4];
         }
 
         @Override

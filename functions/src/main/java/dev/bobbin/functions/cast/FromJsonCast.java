@@ -26,10 +26,15 @@ import dev.bobbin.functions.kernel.Errors;
 import dev.bobbin.functions.kernel.KernelFactory;
 import dev.bobbin.functions.kernel.Output;
 import dev.bobbin.functions.kernel.ValueSet;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expression.Call;
+import dev.bobbin.plan.expression.Operators;
 import io.airlift.slice.Slice;
 import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -45,9 +50,27 @@ public final class FromJsonCast {
         return isSupported(to) ? KernelFactory.bind(_ -> new FromJsonCast()::convertValue) : null;
     }
 
-    /** Returns whether a cast to {@code type} can read text that {@code json_parse} has not normalized, as Trino's does. */
-    public static boolean canReadUnparsedText(Type type) {
-        return !ContainerCasts.getComponentTypes(type).isEmpty() && !containsJson(type);
+    /**
+     * Returns the call of {@code json_parse} that {@code call} casts, if the cast reads the text before it is normalized, as Trino's
+     * does. The result then has the text's numbers and order of members, so that call must not be folded or shared by itself.
+     */
+    public static Optional<Call> findFusedParse(Call call) {
+        return call.name().equals(Operators.CAST)
+                        && call.arguments().getFirst() instanceof Call parse
+                        && parse.name().equals("json_parse")
+                        && !ContainerCasts.getComponentTypes(call.type()).isEmpty()
+                        && !containsJson(call.type())
+                ? Optional.of(parse)
+                : Optional.empty();
+    }
+
+    /** Rewrites the arguments of {@code call}, or those of its {@linkplain #findFusedParse fused call}. */
+    public static Call rewriteOperands(Call call, UnaryOperator<Expression> rewriter) {
+        Call parse = findFusedParse(call).orElse(null);
+        List<Expression> arguments = parse != null
+                ? List.of(rewriteOperands(parse, rewriter))
+                : call.arguments().stream().map(rewriter).toList();
+        return new Call(call.name(), arguments, call.type());
     }
 
     private static boolean containsJson(Type type) {
@@ -71,6 +94,7 @@ public final class FromJsonCast {
             readValue(parser, out);
             require(parser.nextToken() == null, "Unexpected trailing token");
         } catch (JacksonException | BobbinException | NumberFormatException e) {
+            JsonStreams.checkLimits(e);
             if (e instanceof BobbinException error && !Errors.isUserError(error)) {
                 throw error;
             }

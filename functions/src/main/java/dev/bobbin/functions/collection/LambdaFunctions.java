@@ -1,5 +1,6 @@
 package dev.bobbin.functions.collection;
 
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.FunctionType;
 import dev.bobbin.core.type.MapType;
@@ -14,6 +15,7 @@ import dev.bobbin.core.vector.Vector;
 import dev.bobbin.functions.kernel.Arguments;
 import dev.bobbin.functions.kernel.BoundCall;
 import dev.bobbin.functions.kernel.ElementBatch;
+import dev.bobbin.functions.kernel.Errors;
 import dev.bobbin.functions.kernel.Kernel;
 import dev.bobbin.functions.kernel.KernelFactory;
 import dev.bobbin.functions.kernel.Maps;
@@ -30,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 /** The functions that take lambdas. A lambda is evaluated once for the elements of a whole batch. */
 public final class LambdaFunctions {
     private static final String ARRAY_PREDICATE = "(array(T), function(T, boolean)) -> ";
+
+    private interface ElementMapper {
+        ArrayVector mapElements(BoundCall call, FlatVector containers, boolean @Nullable [] nulls);
+    }
 
     private LambdaFunctions() {}
 
@@ -72,30 +78,38 @@ public final class LambdaFunctions {
                 .define("array_first", "First element, or the first that satisfies a predicate")
                 .addKernel(
                         ARRAY_PREDICATE + "T",
-                        applyAfterMapping((in, out) -> out.copyOrNull(
-                                in.getArray(0),
-                                IntStream.range(0, in.getArray(1).size())
-                                        .filter(in.getArray(1)::isTrue)
-                                        .findFirst()
-                                        .orElse(-1))));
+                        applyAfterSearch(
+                                true,
+                                (in, out) -> out.copyOrNull(
+                                        in.getArray(0),
+                                        IntStream.range(0, in.getArray(1).size())
+                                                .filter(in.getArray(1)::isTrue)
+                                                .findFirst()
+                                                .orElse(-1))));
         functions
                 .define("all_match", "Whether all elements satisfy a predicate")
                 .addKernel(
                         ARRAY_PREDICATE + "boolean",
-                        applyAfterMapping((in, out) ->
-                                out.writeTernary(Ternary.testAll(in.getArray(1).size(), in.getArray(1)::getTernary))));
+                        applyAfterSearch(
+                                false,
+                                (in, out) -> out.writeTernary(
+                                        Ternary.testAll(in.getArray(1).size(), in.getArray(1)::getTernary))));
         functions
                 .define("any_match", "Whether any element satisfies a predicate")
                 .addKernel(
                         ARRAY_PREDICATE + "boolean",
-                        applyAfterMapping((in, out) ->
-                                out.writeTernary(Ternary.testAny(in.getArray(1).size(), in.getArray(1)::getTernary))));
+                        applyAfterSearch(
+                                true,
+                                (in, out) -> out.writeTernary(
+                                        Ternary.testAny(in.getArray(1).size(), in.getArray(1)::getTernary))));
         functions
                 .define("none_match", "Whether no element satisfies a predicate")
                 .addKernel(
                         ARRAY_PREDICATE + "boolean",
-                        applyAfterMapping((in, out) -> out.writeTernary(
-                                Ternary.negate(Ternary.testAny(in.getArray(1).size(), in.getArray(1)::getTernary)))));
+                        applyAfterSearch(
+                                true,
+                                (in, out) -> out.writeTernary(Ternary.negate(
+                                        Ternary.testAny(in.getArray(1).size(), in.getArray(1)::getTernary)))));
         functions
                 .define("zip_with", "Results of a lambda for the elements at equal positions, padded with nulls")
                 .addKernel(
@@ -147,16 +161,33 @@ public final class LambdaFunctions {
     }
 
     private static KernelFactory applyAfterMapping(RowFunction function) {
-        return applyAfterMapping(KernelFactory.of(function));
+        return applyToResults(LambdaFunctions::mapElements, function);
+    }
+
+    /** Like {@link #applyAfterMapping}, but no element after the first whose result is {@code decidingResult} can fail the call. */
+    private static KernelFactory applyAfterSearch(boolean decidingResult, RowFunction function) {
+        return applyToResults(
+                (call, arrays, nulls) -> {
+                    try {
+                        return mapElements(call, arrays, nulls);
+                    } catch (BobbinException e) {
+                        if (!Errors.isUserError(e)) {
+                            throw e;
+                        }
+                        return ElementSearch.testInOrder(
+                                call.getLambda(1), (ArrayVector) arrays, nulls, decidingResult);
+                    }
+                },
+                function);
     }
 
     /** Returns a kernel that sees the array of the lambda's results in place of the lambda. */
-    private static KernelFactory applyAfterMapping(KernelFactory factory) {
+    private static KernelFactory applyToResults(ElementMapper mapper, RowFunction function) {
         return call -> {
-            Kernel kernel = factory.create(
-                    call.withArgumentType(1, new ArrayType(((FunctionType) call.getType(1)).returnType())));
-            return (arguments, size, nulls) ->
-                    kernel.apply(new FlatVector[] {arguments[0], mapElements(call, arguments[0], nulls)}, size, nulls);
+            Kernel kernel = KernelFactory.of(function)
+                    .create(call.withArgumentType(1, new ArrayType(((FunctionType) call.getType(1)).returnType())));
+            return (arguments, size, nulls) -> kernel.apply(
+                    new FlatVector[] {arguments[0], mapper.mapElements(call, arguments[0], nulls)}, size, nulls);
         };
     }
 

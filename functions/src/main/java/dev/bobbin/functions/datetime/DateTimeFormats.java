@@ -1,10 +1,12 @@
 package dev.bobbin.functions.datetime;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static dev.bobbin.core.type.TimeUnits.MILLIS_PER_DAY;
 import static dev.bobbin.functions.kernel.Errors.createInvalidArgumentError;
 import static dev.bobbin.functions.kernel.Errors.requireArgument;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import dev.bobbin.core.type.TimeZones;
 import dev.bobbin.core.type.TimestampType;
@@ -72,7 +74,13 @@ public final class DateTimeFormats {
                     .addKernel(signature, bindPrinter(FixedWidthFormat::new, DateTimeFormats::parseMySqlPattern));
             functions
                     .define("format_datetime", "Timestamp formatted by a Joda-Time pattern")
-                    .addKernel(signature, bindPrinter(FixedWidthFormat::ofJodaPattern, DateTimeFormat::forPattern));
+                    .addKernel(
+                            signature,
+                            bindPrinter(
+                                    FixedWidthFormat::ofJodaPattern,
+                                    type.endsWith("with time zone")
+                                            ? DateTimeFormat::forPattern
+                                            : DateTimeFormats::parseLocalPattern));
         }
         functions
                 .define("date_parse", "Timestamp parsed by a MySQL pattern")
@@ -130,6 +138,13 @@ public final class DateTimeFormats {
                     })
                     .create(call);
         };
+    }
+
+    private static DateTimeFormatter parseLocalPattern(String pattern) {
+        checkArgument(
+                CharMatcher.anyOf("Zz").matchesNoneOf(pattern.replaceAll("'[^']*'?", "")),
+                "Z and z need a timestamp with time zone");
+        return DateTimeFormat.forPattern(pattern);
     }
 
     private static Kernel createDateParse(BoundCall call) {

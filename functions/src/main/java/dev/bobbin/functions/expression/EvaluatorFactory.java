@@ -13,6 +13,7 @@ import dev.bobbin.core.vector.ConstantVector;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
+import dev.bobbin.core.vector.VectorBuilder;
 import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.cast.Casts;
 import dev.bobbin.functions.cast.FromJsonCast;
@@ -67,10 +68,7 @@ final class EvaluatorFactory {
         if (!(expression instanceof Call original)) {
             return expression;
         }
-        Call call = new Call(
-                original.name(),
-                original.arguments().stream().map(this::foldConstants).toList(),
-                original.type());
+        Call call = FromJsonCast.rewriteOperands(original, this::foldConstants);
         if (!call.arguments().stream()
                         .allMatch(argument -> !(argument instanceof Call) && isConstant(argument, Set.of()))
                 || !CallProperties.isDeterministic(call)) {
@@ -173,17 +171,16 @@ final class EvaluatorFactory {
 
     private CompiledExpression createCast(Expression argument, Type target) {
         KernelFactory cast = Casts.getCast(argument.type(), target);
-        if (argument instanceof Call parse
-                && parse.name().equals("json_parse")
-                && FromJsonCast.canReadUnparsedText(target)) {
-            return createCastOfJsonText(parse, target, cast);
+        if (FromJsonCast.findFusedParse(new Call(Operators.CAST, List.of(argument), target))
+                .isPresent()) {
+            return createCastOfJsonText((Call) argument, target, cast);
         }
         return cast.equals(KernelFactory.IDENTITY)
                 ? create(argument)
                 : createKernelCall(new Call(Operators.CAST, List.of(argument), target), cast, true);
     }
 
-    /** Reads each text once. A batch that fails is parsed and then cast, which removes duplicate keys and finds the right error. */
+    /** Reads each text once. A row that fails is parsed and then cast, which removes duplicate keys and finds the right error. */
     private CompiledExpression createCastOfJsonText(Call parse, Type target, KernelFactory cast) {
         Expression text = parse.arguments().getFirst();
         CompiledExpression source = create(text);
@@ -191,14 +188,27 @@ final class EvaluatorFactory {
         Call parseColumn = new Call(parse.name(), List.of(new ColumnReference(0, text.type())), parse.type());
         CompiledExpression general =
                 createKernelCall(new Call(Operators.CAST, List.of(parseColumn), target), cast, true);
+        VectorBuilder results = VectorBuilder.create(target, 0);
         return input -> {
             Batch texts = new Batch(input.rowCount(), source.evaluate(input));
             try {
                 return direct.evaluate(texts);
             } catch (BobbinException _) {
-                return general.evaluate(texts);
+                results.reset();
+                for (int row = 0; row < texts.rowCount(); row++) {
+                    results.appendAll(evaluateWithFallback(direct, general, texts.gather(new int[] {row}, 1)));
+                }
+                return results.build();
             }
         };
+    }
+
+    private static Vector evaluateWithFallback(CompiledExpression first, CompiledExpression fallback, Batch row) {
+        try {
+            return first.evaluate(row);
+        } catch (BobbinException _) {
+            return fallback.evaluate(row);
+        }
     }
 
     /** An error in the argument is raised; only an error of the conversion gives null. */

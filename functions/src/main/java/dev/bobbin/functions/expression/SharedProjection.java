@@ -3,6 +3,7 @@ package dev.bobbin.functions.expression;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Vector;
+import dev.bobbin.functions.cast.FromJsonCast;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -77,8 +78,10 @@ final class SharedProjection implements CompiledProjection {
         if (occurrenceCounts.merge(call, 1, Integer::sum) > 1 && unconditionalCalls.contains(call)) {
             return;
         }
-        for (int i = 0; i < call.arguments().size(); i++) {
-            countOccurrences(call.arguments().get(i), unconditional && isEvaluatedForEveryRow(call, i));
+        List<Expression> arguments =
+                FromJsonCast.findFusedParse(call).orElse(call).arguments();
+        for (int i = 0; i < arguments.size(); i++) {
+            countOccurrences(arguments.get(i), unconditional && isEvaluatedForEveryRow(call, i));
         }
     }
 
@@ -98,10 +101,7 @@ final class SharedProjection implements CompiledProjection {
         if (column != null) {
             return column;
         }
-        Call rewritten = new Call(
-                call.name(),
-                call.arguments().stream().map(this::replaceSharedCalls).toList(),
-                call.type());
+        Call rewritten = FromJsonCast.rewriteOperands(call, this::replaceSharedCalls);
         if (occurrenceCounts.getOrDefault(call, 0) < 2
                 || !unconditionalCalls.contains(call)
                 || !CallProperties.isDeterministic(call)) {

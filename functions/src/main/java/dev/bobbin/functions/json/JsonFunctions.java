@@ -86,7 +86,8 @@ public final class JsonFunctions {
             } else {
                 out.writeNull();
             }
-        } catch (JacksonException _) {
+        } catch (JacksonException e) {
+            JsonStreams.checkLimits(e);
             out.writeNull();
         }
     }

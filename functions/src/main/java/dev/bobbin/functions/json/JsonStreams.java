@@ -3,6 +3,7 @@ package dev.bobbin.functions.json;
 import static dev.bobbin.functions.kernel.Errors.createInvalidArgumentError;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.ThreadControl;
 import io.airlift.slice.Slice;
 import java.io.OutputStream;
@@ -11,6 +12,10 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonWriteFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
@@ -22,8 +27,23 @@ import tools.jackson.databind.json.JsonMapper;
 public final class JsonStreams {
     private static final long TREE_BYTES_PER_CHARACTER = 16;
 
+    /** Trees are read and written recursively. */
+    private static final int MAX_DEPTH = 1000;
+
+    private static final int MAX_NUMBER_LENGTH = 10_000;
+
     /** All threads share Jackson's default pool of buffers, and contend for it when each row opens a parser. */
     private static final JsonFactory FACTORY = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(MAX_DEPTH)
+                    .maxNumberLength(MAX_NUMBER_LENGTH)
+                    .maxNameLength(Integer.MAX_VALUE)
+                    .maxStringLength(Integer.MAX_VALUE)
+                    .build())
+            .streamWriteConstraints(StreamWriteConstraints.builder()
+                    .maxNestingDepth(Integer.MAX_VALUE)
+                    .build())
+            .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .disable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
             .rootValueSeparator((String) null)
@@ -35,6 +55,17 @@ public final class JsonStreams {
 
     public static JsonParser createParser(Slice text) {
         return FACTORY.createParser(ObjectReadContext.empty(), text.byteArray(), text.byteArrayOffset(), text.length());
+    }
+
+    /** Fails the query if {@code error} is that of a document over a limit, which must not be taken for an invalid one. */
+    public static void checkLimits(Exception error) {
+        if (error instanceof StreamConstraintsException) {
+            throw new BobbinException(
+                    StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                    "A JSON document has over %d levels, or a number with over %d digits"
+                            .formatted(MAX_DEPTH, MAX_NUMBER_LENGTH),
+                    error);
+        }
     }
 
     public static ObjectReader createTreeReader() {
@@ -58,7 +89,8 @@ public final class JsonStreams {
                 throw createInvalidJsonError(text);
             }
             return result;
-        } catch (JacksonException | NumberFormatException _) {
+        } catch (JacksonException | NumberFormatException e) {
+            checkLimits(e);
             throw createInvalidJsonError(text);
         }
     }

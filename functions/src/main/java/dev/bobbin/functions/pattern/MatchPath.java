@@ -5,6 +5,7 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.functions.kernel.Elements;
+import dev.bobbin.functions.kernel.Errors;
 import dev.bobbin.functions.kernel.LambdaFunction;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -53,7 +54,15 @@ final class MatchPath {
         partitionRow = newPartitionRow;
         rowCount = newRowCount;
         for (int label : independentLabels) {
-            matchingRowsByLabel.put(label, findMatchingRows(label));
+            try {
+                matchingRowsByLabel.put(label, findMatchingRows(label));
+            } catch (BobbinException e) {
+                if (!Errors.isUserError(e)) {
+                    throw e;
+                }
+                // The error may belong to a row that the pattern never tests with this label.
+                matchingRowsByLabel.remove(label);
+            }
         }
     }
 

@@ -8,6 +8,8 @@ import dev.bobbin.functions.pattern.RowPattern.Operation;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -38,6 +40,9 @@ final class PatternMatcher {
      */
     private final Int2ObjectMap<BitSet> visitedRowsByBranch = new Int2ObjectOpenHashMap<>();
 
+    /** The branch instructions that the search for the current match has entered. */
+    private IntSet enteredBranches = new IntOpenHashSet();
+
     private final boolean remembersFailures;
     private long backtrackCount;
 
@@ -53,8 +58,6 @@ final class PatternMatcher {
     }
 
     boolean findMatch(int firstRow, long matchNumber) {
-        branches.forEach(branch -> getVisitedRows(branch.index()).clear(branch.row()));
-        branches.clear();
         truncateMatch(0);
         path.startMatch(firstRow, matchNumber);
         int index = 0;
@@ -63,7 +66,22 @@ final class PatternMatcher {
             index = executeInstruction(index, firstRow);
             index = index < 0 ? backtrack(firstRow) : index;
         }
+        if (index >= 0) {
+            clearVisitedRows(firstRow, firstRow + path.getLength());
+        }
+        if (!enteredBranches.isEmpty()) {
+            enteredBranches = new IntOpenHashSet();
+        }
         return index >= 0;
+    }
+
+    /**
+     * At a row of a match, a branch may have failed only because it led back to an open branch, which has since succeeded.
+     * Failures at later rows, and those of a search without a match, do not depend on the path.
+     */
+    private void clearVisitedRows(int firstRow, int lastRow) {
+        enteredBranches.forEach((int index) -> getVisitedRows(index).clear(firstRow, lastRow + 1));
+        branches.clear();
     }
 
     /** Returns the index of the next instruction, or -1 if this path fails. */
@@ -89,6 +107,7 @@ final class PatternMatcher {
             return false;
         }
         visitedRows.set(branch.row());
+        enteredBranches.add(branch.index());
         branches.push(branch);
         return true;
     }

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 /**
  * A compiled MATCH_RECOGNIZE clause. Labels are numbered from 0.
  *
- * @param independentLabels the labels whose conditions do not depend on the match, and cannot fail
+ * @param independentLabels the labels whose conditions do not depend on the match
  * @param skipLabels the labels that AFTER MATCH SKIP TO FIRST or LAST names
  */
 public record RowPattern(

@@ -81,6 +81,7 @@ final class JsonItems {
         try (JsonParser parser = READER.createParser(text)) {
             return parser.nextToken() == null ? NODES.nullNode() : readTree(parser, memberPrefix, 0);
         } catch (JacksonException e) {
+            JsonStreams.checkLimits(e);
             throw Errors.create(
                     FunctionErrorCode.JSON_INPUT_CONVERSION_ERROR,
                     "Conversion to JSON failed: " + e.getOriginalMessage());

@@ -6,6 +6,7 @@ import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.functions.FunctionRegistry;
+import dev.bobbin.functions.cast.FromJsonCast;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
@@ -36,11 +37,7 @@ public final class ExpressionSimplifier {
 
     public Expression simplify(Expression expression) {
         return switch (expression) {
-            case Call call ->
-                simplifyCall(new Call(
-                        call.name(),
-                        call.arguments().stream().map(this::simplify).toList(),
-                        call.type()));
+            case Call call -> simplifyCall(FromJsonCast.rewriteOperands(call, this::simplify));
             case Lambda lambda -> new Lambda(lambda.depth(), lambda.parameterTypes(), simplify(lambda.body()));
             case ColumnReference _, Literal _, LambdaParameter _ -> expression;
         };

@@ -112,8 +112,13 @@ final class PatternAnalyzer {
                 sortItems.stream().map(item -> getInputField(item.getSortKey())).toList();
 
         Map<Field, Expression> outputs = new LinkedHashMap<>();
-        partitionFields.forEach(field -> outputs.put(field, field.symbol()));
         boolean allRows = rowsPerMatch != RowPattern.RowsPerMatch.ONE;
+        // The rows of a partition can have distinguishable keys, such as one instant in two zones.
+        partitionFields.forEach(field -> outputs.put(
+                field,
+                allRows && !ExpressionProperties.hasExactEquality(field.symbol().type())
+                        ? readCurrentRow(field)
+                        : field.symbol()));
         if (allRows) {
             sortFields.forEach(field -> outputs.computeIfAbsent(field, this::readCurrentRow));
         }
