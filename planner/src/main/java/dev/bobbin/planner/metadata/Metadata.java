@@ -12,7 +12,9 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.planner.metadata.AccessRules.Access;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -74,21 +76,19 @@ public final class Metadata {
 
     /** Returns the tables and the views. */
     public List<String> listTables(String catalog, String schema) {
-        List<MetadataTable> builtIn = getBuiltInTables(catalog, schema);
-        return builtIn.isEmpty()
-                ? findCatalog(catalog).stream()
-                        .flatMap(source ->
-                                Stream.concat(source.listTables(schema).stream(), source.listViews(schema).stream()))
-                        .filter(name -> hasAccess(session.user(), Access.READ, catalog, schema, name))
-                        .toList()
-                : builtIn.stream().map(MetadataTable::name).toList();
+        return List.copyOf(listRelations(catalog, schema).keySet());
     }
 
-    List<String> listViews(String catalog, String schema) {
-        return findStoredSchema(catalog, schema).stream()
-                .flatMap(source -> source.listViews(schema).stream())
-                .filter(name -> canRead(catalog, schema, name))
-                .toList();
+    /** Returns the kind of each table and view by name. A name has the kind of the catalog's listing that returned it. */
+    Map<String, RelationKind> listRelations(String catalog, String schema) {
+        Map<String, RelationKind> kinds = new LinkedHashMap<>();
+        getBuiltInTables(catalog, schema).forEach(table -> kinds.put(table.name(), RelationKind.TABLE));
+        findStoredSchema(catalog, schema).ifPresent(source -> {
+            source.listTables(schema).forEach(name -> kinds.put(name, RelationKind.TABLE));
+            source.listViews(schema).forEach(name -> kinds.put(name, RelationKind.VIEW));
+            kinds.keySet().removeIf(name -> !hasAccess(session.user(), Access.READ, catalog, schema, name));
+        });
+        return kinds;
     }
 
     /** Returns whether the user can read {@code name} without the rights of a view's owner. */

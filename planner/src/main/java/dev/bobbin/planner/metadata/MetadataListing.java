@@ -1,10 +1,14 @@
 package dev.bobbin.planner.metadata;
 
+import com.google.common.base.Throwables;
 import dev.bobbin.connectors.ColumnDefinition;
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.View;
 import dev.bobbin.connectors.scan.Predicates;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.ErrorType;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.functions.expression.CallProperties;
@@ -13,7 +17,7 @@ import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
-import java.util.HashMap;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,21 +83,17 @@ final class MetadataListing {
     }
 
     /** The schema and table names are in columns 1 and 2. */
-    Stream<TableName> listTables(Stream<String> catalogs) {
+    Stream<TableEntry> listTablesWithKinds(Stream<String> catalogs) {
         return listSchemas(catalogs, 1)
-                .flatMap(schema -> metadata.listTables(schema.catalog(), schema.schema()).stream()
-                        .filter(table -> isSelected(2, table))
-                        .map(table -> new TableName(schema.catalog(), schema.schema(), table)));
+                .flatMap(schema -> metadata.listRelations(schema.catalog(), schema.schema()).entrySet().stream()
+                        .filter(relation -> isSelected(2, relation.getKey()))
+                        .map(relation -> new TableEntry(
+                                new TableName(schema.catalog(), schema.schema(), relation.getKey()),
+                                relation.getValue() == RelationKind.VIEW)));
     }
 
-    Stream<TableEntry> listTablesWithKinds(Stream<String> catalogs) {
-        Map<SchemaName, List<String>> views = new HashMap<>();
-        return listTables(catalogs)
-                .map(table -> new TableEntry(
-                        table,
-                        views.computeIfAbsent(
-                                        table.getSchemaName(), _ -> metadata.listViews(table.catalog(), table.schema()))
-                                .contains(table.table())));
+    Stream<TableName> listTables(Stream<String> catalogs) {
+        return listTablesWithKinds(catalogs).map(TableEntry::name);
     }
 
     Optional<View> findView(TableName name) {
@@ -126,12 +126,21 @@ final class MetadataListing {
         try {
             return reader.apply(table);
         } catch (BobbinException e) {
-            if (Predicates.findAllowedValues(filter, 2).isPresent()) {
+            if (!isDefectOfTable(e) || Predicates.findAllowedValues(filter, 2).isPresent()) {
                 throw e;
             }
             LOG.warn("Listing no definition for table {}: {}", table, e.getMessage());
             return Optional.empty();
         }
+    }
+
+    /** Returns false for a failure of the storage, the catalog or this node, which says nothing about the table. */
+    private static boolean isDefectOfTable(BobbinException exception) {
+        Failure failure = exception.getFailure();
+        return Throwables.getCausalChain(exception).stream().anyMatch(AccessDeniedException.class::isInstance)
+                || !(failure.retryable()
+                        || failure.type() == ErrorType.INSUFFICIENT_RESOURCES
+                        || failure.hasCode(ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE));
     }
 
     /** Evaluates the conjuncts that depend on {@code column} alone. */

@@ -77,7 +77,10 @@ final class QueryStatements {
         }
         PlannedStatement planned = change.orElseGet(() -> optimizeQuery(getQuery(target), target.context(), false));
         // Estimates come from samples, which have the rows that a view hides too.
-        String text = describePlan(planned, target.context().getPrivilegedReadCount() == 0);
+        return createPlanRows(describePlan(planned, target.context().getPrivilegedReadCount() == 0));
+    }
+
+    private static Rows createPlanRows(String text) {
         return new Rows(List.of(new Column("Query Plan", VarcharType.VARCHAR)), List.of(List.of(Value.of(text))));
     }
 
@@ -92,6 +95,10 @@ final class QueryStatements {
         }
         if (change.isEmpty()) {
             return statement;
+        }
+        if (change.get() instanceof PlannedStatement.NoChange none) {
+            return createPlanRows(
+                    "%s with nothing to change; row count: %s".formatted(none.updateType(), none.rowCount()));
         }
         if (!(change.get() instanceof PlannedStatement.Write(PlannedChange planned, PlannedStatement.Query files))) {
             throw createNotSupportedError(target.statement(), "EXPLAIN ANALYZE of a change that writes no rows");

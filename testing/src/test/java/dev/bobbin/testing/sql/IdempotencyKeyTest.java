@@ -64,6 +64,15 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void repeatedExplainAnalyzeSucceedsWithoutWriting() {
+        assertThat(executeWithKey("EXPLAIN ANALYZE " + INSERT, "north", "UTC")).isNull();
+
+        assertThat(executeWithKey("EXPLAIN ANALYZE " + INSERT, "north", "UTC")).isNull();
+        assertThat(executeWithKey(INSERT, "north", "UTC")).isNull();
+        assertThat(engine.execute("TABLE target").rows()).hasSize(1);
+    }
+
+    @Test
     void mergeFromAnotherVersionIsRefused() {
         String merge = "MERGE INTO target USING orders %s ON false WHEN NOT MATCHED THEN INSERT VALUES (orders.id)";
         assertThat(executeWithKey(merge.formatted(""), "north", "UTC")).isNull();

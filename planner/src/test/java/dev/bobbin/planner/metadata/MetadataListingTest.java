@@ -1,0 +1,100 @@
+package dev.bobbin.planner.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.bobbin.connectors.Catalog;
+import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.ScanRequest;
+import dev.bobbin.connectors.Table;
+import dev.bobbin.connectors.registry.Catalogs;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.plan.stage.Split;
+import dev.bobbin.planner.logical.Calls;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class MetadataListingTest {
+    @ParameterizedTest
+    @EnumSource(names = {"STORAGE_ERROR", "ICEBERG_CATALOG_ERROR", "ICEBERG_CATALOG_UNREADABLE"})
+    void outageFailsTheListing(ConnectorErrorCode code) {
+        assertThatThrownBy(
+                        () -> createListing(code).listColumns(Stream.of("lake")).toList())
+                .hasMessageContaining("Injected failure");
+    }
+
+    @Test
+    void damagedTableIsSkipped() {
+        assertThat(createListing(ConnectorErrorCode.FILE_CORRUPT).listColumns(Stream.of("lake")))
+                .isEmpty();
+    }
+
+    @Test
+    void viewThatIsDroppedDuringTheListingIsNotATable() {
+        assertThat(createListing(ConnectorErrorCode.FILE_CORRUPT).listTablesWithKinds(Stream.of("lake")))
+                .containsExactly(
+                        new MetadataListing.TableEntry(new TableName("lake", "s", "t"), false),
+                        new MetadataListing.TableEntry(new TableName("lake", "s", "v"), true));
+    }
+
+    private static MetadataListing createListing(ConnectorErrorCode code) {
+        Metadata metadata = new Metadata(
+                Catalogs.of(Map.of("lake", new FailingCatalog(code))),
+                AccessRules.ALLOW_ALL,
+                Session.of("user", null, null, 0));
+        Expression inSchema = Calls.compare(
+                Operators.EQUAL,
+                new ColumnReference(1, VarcharType.VARCHAR),
+                new Expression.Literal(VarcharType.VARCHAR, Value.of("s")));
+        return new MetadataListing(metadata, "lake", inSchema);
+    }
+
+    /** Has a table that cannot be read, and a view that only the first listing finds. */
+    private static final class FailingCatalog implements Catalog {
+        private final BobbinException failure;
+        private final AtomicBoolean hasView = new AtomicBoolean(true);
+
+        FailingCatalog(ConnectorErrorCode code) {
+            failure = new BobbinException(code, "Injected failure");
+        }
+
+        @Override
+        public List<String> listSchemas() {
+            return List.of("s");
+        }
+
+        @Override
+        public List<String> listTables(String schema) {
+            return List.of("t");
+        }
+
+        @Override
+        public List<String> listViews(String schema) {
+            return hasView.getAndSet(false) ? List.of("v") : List.of();
+        }
+
+        @Override
+        public Optional<Table> findTable(Session session, String schema, String table) {
+            throw failure;
+        }
+
+        @Override
+        public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
+            throw failure;
+        }
+    }
+}
