@@ -1,0 +1,7 @@
+# An aggregate's argument ran before its FILTER
+
+- **Found by:** An independent tester of functions and SQL syntax.
+- **Symptom:** `sum(CAST(content AS integer)) FILTER (WHERE name = 'weight')`, and the same as a PIVOT, failed for excluded rows.
+- **Cause:** Arguments were computed for all rows.
+- **Fix:** An argument or a sort key that can fail is computed only where the filter is true.
+- **Test:** `GuardedExpressionTest.aggregateArgumentIsComputedForTheRowsOfItsFilter`.
