@@ -30,6 +30,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <trino.version>483</trino.version>
     <jetty.version>12.1.15</jetty.version>
+    <iceberg.version>1.12.0</iceberg.version>
     <!-- Records hold primitive arrays on the data path, where identity equality is intended. -->
     <errorprone.options>-XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF</errorprone.options>
     <test.jvm.options>-Xmx3g -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.io=ALL-UNNAMED --add-modules=jdk.incubator.vector</test.jvm.options>

@@ -10,7 +10,6 @@
 
   <properties>
     <aws.version>2.59.7</aws.version>
-    <iceberg.version>1.12.0</iceberg.version>
     <jmh.version>1.37</jmh.version>
   </properties>
 

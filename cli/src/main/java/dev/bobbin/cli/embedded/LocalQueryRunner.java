@@ -1,6 +1,7 @@
 package dev.bobbin.cli.embedded;
 
 import dev.bobbin.connectors.registry.Catalogs;
+import dev.bobbin.connectors.write.CommitFence;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.core.error.BobbinException;
@@ -120,8 +121,17 @@ public final class LocalQueryRunner implements AutoCloseable {
 
     private Result commitChange(PlannedChange change, List<byte[]> files, List<StageProfile> stages) {
         WritableCatalog catalog = catalogs.getWritableCatalog(change.handle().catalog());
-        return switch (catalog.commit(change.handle(), files, () -> {})) {
-            case CommitResult.Committed(long rowCount) -> {
+        CommitFence onlyCall = new CommitFence() {
+            @Override
+            public void checkLeadership() {}
+
+            @Override
+            public boolean mayHavePassed() {
+                return false;
+            }
+        };
+        return switch (catalog.commit(change.handle(), files, onlyCall)) {
+            case CommitResult.Committed(long rowCount, List<String> _) -> {
                 catalog.cleanUp(change.handle(), files, true);
                 yield createUpdateResult(change.countsRows(), rowCount, stages);
             }

@@ -102,6 +102,7 @@ final class ResultPrinter implements QueryListener {
             printCsvHeader(columns);
         }
         output.flush();
+        status.getWarnings().forEach(warning -> System.err.println("Warning: " + warning.getMessage()));
         if (status.getUpdateType() != null) {
             System.err.println(status.getUpdateType()
                     + (status.getUpdateCount().isPresent()

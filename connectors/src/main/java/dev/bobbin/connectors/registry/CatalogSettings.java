@@ -186,7 +186,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 .ifPresent(token -> properties.putAll(Map.of("token", token, "token-refresh-enabled", "false")));
         return new WritableIcebergCatalog(
                 createCalls(List.of(ConnectorsConfig.REST_TOKEN)),
-                () -> new RestMetastore(name, properties, new StorageFileIo(storage), storage),
+                () -> new RestMetastore(name, properties, new StorageFileIo(storage)),
                 storage,
                 footers,
                 null);

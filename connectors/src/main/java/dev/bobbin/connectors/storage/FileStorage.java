@@ -25,7 +25,7 @@ public interface FileStorage {
         return listFiles(directory, name -> !isHidden(name));
     }
 
-    /** Returns the modification time of each file at any depth below {@code directory}. It includes hidden files and follows no link. */
+    /** Returns the modification time of each file at any depth below {@code directory}. It includes hidden files and follows no link below {@code directory}. */
     Map<String, Instant> listAllFiles(String directory);
 
     /** Returns the current version of a file that must exist. */

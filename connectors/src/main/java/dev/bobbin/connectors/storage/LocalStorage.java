@@ -103,7 +103,9 @@ public final class LocalStorage implements FileStorage {
 
     @Override
     public Map<String, Instant> listAllFiles(String directory) {
-        Path root = toPath(directory);
+        // The walk follows no link, so it starts behind one that replaces the directory itself.
+        Path start = toPath(directory);
+        Path root = Files.isDirectory(start) ? start.resolve(".") : start;
         Map<String, Instant> files = new TreeMap<>();
         try {
             Files.walkFileTree(root, new SimpleFileVisitor<>() {

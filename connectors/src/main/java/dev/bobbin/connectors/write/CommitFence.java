@@ -8,7 +8,7 @@ public interface CommitFence {
      */
     void checkLeadership();
 
-    /** Returns false only if no commit attempt of this change, by any coordinator, has passed a fence before. */
+    /** Returns false only if no other call that commits this change, by any coordinator, has passed a fence. */
     default boolean mayHavePassed() {
         return true;
     }

@@ -30,6 +30,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +41,7 @@ public record Lakehouse(WritableCatalog catalog) {
     public static final CommitFence LEADER = () -> {};
 
     private static final AtomicLong LAST_KEY = new AtomicLong();
+    private static final Map<String, Set<CommitFence>> PERMITTED_CALLS = new ConcurrentHashMap<>();
     private static final long MEMORY_LIMIT_BYTES = 64 << 20;
 
     /** A change whose files are written. */
@@ -109,8 +112,22 @@ public record Lakehouse(WritableCatalog catalog) {
         return new Write(plan.handle(), writer.finish());
     }
 
+    /** Like the coordinators' log, it remembers which calls of any node have passed their fence. */
     public CommitResult commit(Write write, CommitFence fence) {
-        return catalog.commit(write.handle(), write.files(), fence);
+        Set<CommitFence> permitted =
+                PERMITTED_CALLS.computeIfAbsent(write.handle().idempotencyKey(), _ -> ConcurrentHashMap.newKeySet());
+        return catalog.commit(write.handle(), write.files(), new CommitFence() {
+            @Override
+            public void checkLeadership() {
+                permitted.add(this);
+                fence.checkLeadership();
+            }
+
+            @Override
+            public boolean mayHavePassed() {
+                return permitted.stream().anyMatch(call -> !call.equals(this));
+            }
+        });
     }
 
     /** Commits and cleans up twice, as a coordinator does. Returns the row count, or throws the rejection. */
@@ -120,7 +137,7 @@ public record Lakehouse(WritableCatalog catalog) {
         catalog.cleanUp(write.handle(), committed ? write.files() : List.of(), committed);
         catalog.cleanUp(write.handle(), committed ? write.files() : List.of(), committed);
         return switch (result) {
-            case CommitResult.Committed(long rowCount) -> rowCount;
+            case CommitResult.Committed(long rowCount, List<String> _) -> rowCount;
             case CommitResult.Rejected(BobbinException cause) -> throw cause;
         };
     }

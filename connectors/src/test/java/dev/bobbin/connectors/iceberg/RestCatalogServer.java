@@ -4,13 +4,20 @@ import dev.bobbin.connectors.storage.LocalStorage;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -31,6 +38,9 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicInteger refusalCount = new AtomicInteger();
     private volatile int refusalStatus;
     private final AtomicReference<Runnable> beforeChange = new AtomicReference<>(() -> {});
+    private final AtomicReference<Runnable> beforeRepetition = new AtomicReference<>();
+    private final AtomicBoolean holdsNextChange = new AtomicBoolean();
+    private volatile HttpRequest heldRequest;
     private final AtomicInteger purgeCount = new AtomicInteger();
 
     public RestCatalogServer(Path database, Path warehouse) throws Exception {
@@ -69,6 +79,22 @@ public final class RestCatalogServer implements AutoCloseable {
     /** Runs {@code action} when the next POST or DELETE has arrived, as if the network had delayed that request. */
     public void delayNextChange(Runnable action) {
         beforeChange.set(action);
+    }
+
+    /** Makes the server execute the next POST, run {@code action}, and answer with a status after which the client repeats it. */
+    public void repeatNextChange(Runnable action) {
+        beforeRepetition.set(action);
+    }
+
+    /** Makes the server answer the next POST with status 504, and keep it for {@link #deliverHeldChange}. */
+    public void holdNextChange() {
+        holdsNextChange.set(true);
+    }
+
+    public void deliverHeldChange() throws IOException, InterruptedException {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            client.send(heldRequest, HttpResponse.BodyHandlers.discarding());
+        }
     }
 
     public int getPurgeCount() {
@@ -114,11 +140,37 @@ public final class RestCatalogServer implements AutoCloseable {
             if ("true".equals(request.getParameter("purgeRequested"))) {
                 purgeCount.incrementAndGet();
             }
-            int status = request.getMethod().equals("POST") ? replacementStatus.getAndSet(0) : 0;
-            super.service(request, response);
-            if (status != 0) {
-                response.reset();
+            boolean isPost = request.getMethod().equals("POST");
+            if (isPost && holdsNextChange.getAndSet(false)) {
+                heldRequest = HttpRequest.newBuilder(
+                                URI.create(request.getRequestURL().toString()))
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .header("Authorization", authorization)
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(
+                                request.getInputStream().readAllBytes()))
+                        .build();
+                response.setStatus(HttpServletResponse.SC_GATEWAY_TIMEOUT);
+                return;
+            }
+            Runnable concurrentAction = isPost ? beforeRepetition.getAndSet(null) : null;
+            int status = isPost ? replacementStatus.getAndSet(0) : 0;
+            if (status == 0 && concurrentAction == null) {
+                super.service(request, response);
+                return;
+            }
+            // The servlet closes its writer, which would send the real response.
+            super.service(request, new HttpServletResponseWrapper(response) {
+                @Override
+                public PrintWriter getWriter() {
+                    return new PrintWriter(Writer.nullWriter());
+                }
+            });
+            if (concurrentAction == null) {
                 response.setStatus(status);
+            } else {
+                concurrentAction.run();
+                response.setStatus(HttpServletResponse.SC_SERVICE_UNAVAILABLE);
+                response.setHeader("Retry-After", "1");
             }
         }
     }

@@ -11,9 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param columns empty for a statement that returns no rows
  * @param pageCount 0 if there are no rows
  * @param updateType Trino's name for a statement that is not a query, such as {@code USE}
+ * @param warnings about files that the statement was to delete and has kept
  */
 public record QueryResult(
         List<Column> columns,
         long pageCount,
         @Nullable String updateType,
-        @Nullable SessionUpdate sessionUpdate) {}
+        @Nullable SessionUpdate sessionUpdate,
+        List<String> warnings) {
+    public QueryResult(
+            List<Column> columns, long pageCount, @Nullable String updateType, @Nullable SessionUpdate sessionUpdate) {
+        this(columns, pageCount, updateType, sessionUpdate, List.of());
+    }
+}

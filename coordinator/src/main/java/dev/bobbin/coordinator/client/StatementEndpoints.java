@@ -41,6 +41,7 @@ import tools.jackson.databind.node.ObjectNode;
  * A response without rows follows the last page, as in Trino, because clients such as ConnectorX rely on that.
  */
 final class StatementEndpoints {
+    private static final int FILES_KEPT_WARNING_CODE = 0x7000_0000;
     private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(1);
     private static final int SLUG_LENGTH = 32;
     /** With this token a poll starts the query and returns its ID, for {@code submit_query}. */
@@ -195,6 +196,7 @@ final class StatementEndpoints {
         StatementResponse response = createResponse(call, status, last ? QueryState.FINISHED.name() : "FINISHING");
         response.setColumns(ResultColumnEncoder.encodeColumns(result.columns(), status.session()));
         page.ifPresent(response::setRows);
+        result.warnings().forEach(warning -> response.addWarning(FILES_KEPT_WARNING_CODE, "FILES_KEPT", warning));
         if (result.updateType() != null) {
             response.setUpdateType(result.updateType());
             if (page.isPresent() && isRowCount(result.columns())) {

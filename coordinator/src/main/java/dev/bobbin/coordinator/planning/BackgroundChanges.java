@@ -11,6 +11,7 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.node.ChangeHandle;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -47,8 +48,10 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
                     breakpoints.waitIfSet(CommitBreakpoints.AFTER);
                     PlannedChange plan = change.plan();
                     return switch (result) {
-                        case CommitResult.Committed(long rowCount) ->
-                            LoggedResults.encodeUpdate(queryId, plan.updateType(), plan.countsRows(), rowCount);
+                        case CommitResult.Committed(long rowCount, List<String> warnings) ->
+                            LoggedResults.addWarnings(
+                                    LoggedResults.encodeUpdate(queryId, plan.updateType(), plan.countsRows(), rowCount),
+                                    warnings);
                         case CommitResult.Rejected(BobbinException cause) ->
                             new LogRecord.CommitFailed(queryId, cause.getFailure(), false);
                     };
@@ -82,7 +85,7 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
 
     private final class PermitFence implements CommitFence {
         private final Supplier<CompletableFuture<Void>> permitRequest;
-        private boolean wasPermitted;
+        private final boolean wasPermitted;
 
         PermitFence(boolean wasPermitted, Supplier<CompletableFuture<Void>> permitRequest) {
             this.wasPermitted = wasPermitted;
@@ -92,7 +95,6 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
         @Override
         public void checkLeadership() {
             permitRequest.get().join();
-            wasPermitted = true;
             breakpoints.waitIfSet(CommitBreakpoints.DURING);
         }
 

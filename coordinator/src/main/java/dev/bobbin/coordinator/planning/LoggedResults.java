@@ -28,4 +28,13 @@ final class LoggedResults {
                 ? encodeRows(queryId, PlannedChange.ROW_COUNT_COLUMNS, List.of(List.of(Value.of(rowCount))), updateType)
                 : encodeRows(queryId, List.of(), List.of(), updateType);
     }
+
+    static QueryFinished addWarnings(QueryFinished finished, List<String> warnings) {
+        QueryResult result = finished.result();
+        return new QueryFinished(
+                finished.queryId(),
+                new QueryResult(
+                        result.columns(), result.pageCount(), result.updateType(), result.sessionUpdate(), warnings),
+                finished.pages());
+    }
 }

@@ -7,8 +7,9 @@ import java.util.List;
  * The replicated state of a query's change of a catalog.
  *
  * @param files the descriptions of the files to commit. Once the query has ended, those that must not be deleted.
+ * @param preparedEpochMillis when the files were fixed; 0 before that
  */
-public record Change(PlannedChange plan, Phase phase, List<byte[]> files) {
+public record Change(PlannedChange plan, Phase phase, List<byte[]> files, long preparedEpochMillis) {
     public enum Phase {
         /** Tasks are writing files. */
         WRITING,
@@ -22,6 +23,6 @@ public record Change(PlannedChange plan, Phase phase, List<byte[]> files) {
     }
 
     Change withPhase(Phase newPhase, boolean keepFiles) {
-        return new Change(plan, newPhase, keepFiles ? files : List.of());
+        return new Change(plan, newPhase, keepFiles ? files : List.of(), preparedEpochMillis);
     }
 }

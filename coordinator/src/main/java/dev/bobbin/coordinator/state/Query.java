@@ -361,7 +361,7 @@ public final class Query {
             admission = planned.admission();
             admittedEpochMillis = epochMillis;
             if (admission != null && admission.change() != null) {
-                change = new Change(admission.change(), Change.Phase.WRITING, List.of());
+                change = new Change(admission.change(), Change.Phase.WRITING, List.of(), 0);
             }
         }
         step = new Step(
@@ -400,7 +400,7 @@ public final class Query {
     void prepareChange(ChangePrepared prepared, long epochMillis, EntryEffects effects) {
         if (step.remainingPlan() == null && canFollowStep(prepared.winnersDigest())) {
             start(epochMillis);
-            change = new Change(prepared.change(), Change.Phase.PREPARED, prepared.files());
+            change = new Change(prepared.change(), Change.Phase.PREPARED, prepared.files(), epochMillis);
             stages.forEach(stage -> stage.release(effects));
             effects.queries().add(this);
         }

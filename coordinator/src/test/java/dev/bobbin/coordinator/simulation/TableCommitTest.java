@@ -116,6 +116,18 @@ class TableCommitTest {
     }
 
     @Test
+    void newLeaderDoesNotRestartTheCommitTimeout() {
+        SimulatedClient client = submitUntil(Phase.COMMITTING);
+        cluster.catalog.outageEndMillis = cluster.events.getMillis() + 2_000_000;
+        cluster.events.runFor(400_000);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(220_000);
+
+        assertThat(getQuery(client).hasEnded()).isTrue();
+        assertThat(getQuery(client).getOutcome().failure().name()).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+    }
+
+    @Test
     void rejectedCommitDeletesItsFiles() {
         SimulatedClient client = submitUntil(Phase.COMMITTING);
         cluster.catalog.commitConflict(client.queryId);

@@ -87,6 +87,15 @@ public final class StatementResponse {
         body.put("updateType", updateType);
     }
 
+    public void addWarning(int code, String name, String message) {
+        body.withArrayProperty("warnings")
+                .addObject()
+                .put("message", message)
+                .putObject("warningCode")
+                .put("code", code)
+                .put("name", name);
+    }
+
     public void setUpdateCount(long updateCount) {
         body.put("updateCount", updateCount);
     }

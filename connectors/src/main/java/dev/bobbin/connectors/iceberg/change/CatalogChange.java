@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.storage.FileStorage;
+import java.util.List;
 import java.util.Optional;
 
 /** One statement's change of a catalog. */
@@ -23,11 +24,18 @@ public sealed interface CatalogChange
      */
     CommitDecision decideUpdate(CommitAttempt attempt);
 
-    /** Returns the outcome if the catalog's state shows that the change has taken effect, for a metastore without a ledger. */
+    /** Returns the outcome if the change's target shows that it has taken effect, for a metastore without a ledger. An empty result
+     * is no proof that it has not. */
     Optional<ChangeOutcome> findEffect(Metastore metastore, String key);
 
-    /** Deletes the files whose removal is the purpose of the change. It follows the commit, and may be repeated. */
-    default void deleteFiles(Metastore metastore, FileStorage storage) {}
+    /**
+     * Deletes the files whose removal is the purpose of the change. It follows the commit, and may be repeated.
+     *
+     * @return warnings about the files that stay
+     */
+    default List<String> deleteFiles(Metastore metastore, FileStorage storage) {
+        return List.of();
+    }
 
     static Optional<ChangeOutcome> toEffect(boolean isApplied) {
         return isApplied ? Optional.of(ChangeOutcome.ofRows(0, null)) : Optional.empty();

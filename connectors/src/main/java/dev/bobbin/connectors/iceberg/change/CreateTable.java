@@ -5,6 +5,7 @@ import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
 import dev.bobbin.connectors.write.SaveMode;
+import java.util.Objects;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -43,7 +44,7 @@ public record CreateTable(
         }
         if (base != null
                 && readsReplacedTable
-                && !TableIdentity.of(table.name(), base).equals(table)) {
+                && !Objects.equals(TableIdentity.of(table.name(), base).snapshotId(), table.snapshotId())) {
             throw CatalogChecks.createRowConflictError(table.name());
         }
         return attempt.appendFiles(table.name(), base, empty, empty.spec());

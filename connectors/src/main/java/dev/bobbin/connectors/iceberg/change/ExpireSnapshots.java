@@ -1,12 +1,13 @@
 package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
-import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.connectors.iceberg.metastore.NamedTable;
 import dev.bobbin.connectors.storage.FileStorage;
+import java.util.List;
 import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
 
@@ -28,45 +29,34 @@ public record ExpireSnapshots(TableIdentity table, String metadataLocation, long
                 .retainLast(retainedCount)
                 .cleanupLevel(CleanupLevel.NONE)
                 .commit();
-        TableMetadata updated = staged.current();
-        return CommitDecision.ofMetadata(
-                table.name(),
-                base,
-                attempt.metastore().hasLedger() || updated.changes().isEmpty()
-                        ? updated
-                        : requireMainUnchanged(updated));
-    }
-
-    /**
-     * A REST commit is conditional on the main branch only if it sets that branch. Otherwise it could remove the snapshot to
-     * which the table has just been rolled back. The library drops an update to an equal reference, so there are two.
-     */
-    private static TableMetadata requireMainUnchanged(TableMetadata table) {
-        SnapshotRef main = table.ref(SnapshotRef.MAIN_BRANCH);
-        return main == null
-                ? table
-                : TableMetadata.buildFrom(table)
-                        .setRef(
-                                SnapshotRef.MAIN_BRANCH,
-                                SnapshotRef.builderFrom(main)
-                                        .minSnapshotsToKeep(Integer.MAX_VALUE)
-                                        .build())
-                        .setRef(SnapshotRef.MAIN_BRANCH, main)
-                        .build();
+        return CommitDecision.ofMetadata(table.name(), base, staged.current());
     }
 
     @Override
-    public void deleteFiles(Metastore metastore, FileStorage storage) {
+    public List<String> deleteFiles(Metastore metastore, FileStorage storage) {
         FileIO io = new StorageFileIo(storage);
-        TableMetadata current = table.findMetadata(metastore).orElse(null);
-        if (current == null || !io.newInputFile(metadataLocation).exists()) {
-            return;
+        TableMetadata start = MetadataFiles.findMetadata(io, metadataLocation).orElse(null);
+        if (start == null) {
+            return List.of("Kept the files of the expired snapshots, because %s is missing or invalid"
+                    .formatted(metadataLocation));
         }
-        TableMetadata start = MetadataFiles.readMetadata(io, metadataLocation);
-        if (start.snapshots().stream().anyMatch(snapshot -> current.snapshot(snapshot.snapshotId()) == null)) {
-            TableFiles.list(start, io, true)
-                    .deleteSnapshotFiles(
-                            storage, TableFiles.list(current, io, false).getNormalizedLocations());
+        NamedTable current = table.searchCatalog(metastore).stream().findFirst().orElse(null);
+        if (current == null) {
+            return List.of(
+                    "Kept the files of the expired snapshots, because the catalog no longer has table " + table.name());
         }
+        if (start.snapshots().stream()
+                .allMatch(snapshot -> current.metadata().snapshot(snapshot.snapshotId()) != null)) {
+            return List.of();
+        }
+        return new DeletionGuard(metastore, storage).deleteExpiredFiles(start, current);
+    }
+
+    /** See {@link RemovedReferences}. In a metastore without a ledger, this must precede {@link #deleteFiles}. */
+    public void restoreReferences(Metastore metastore, FileStorage storage, String key) {
+        FileIO io = new StorageFileIo(storage);
+        MetadataFiles.findMetadata(io, metadataLocation)
+                .ifPresent(start -> table.searchCatalog(metastore)
+                        .forEach(new RemovedReferences(metastore, io, key, start)::restoreReferences));
     }
 }

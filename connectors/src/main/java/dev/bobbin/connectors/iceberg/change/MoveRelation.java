@@ -1,7 +1,5 @@
 package dev.bobbin.connectors.iceberg.change;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.base.Strings;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Renames or drops the table or view that has {@code uuid}.
  *
  * @param newName null to drop it
- * @param ownedDirectory of a dropped table, one that holds no other table's files; null if there is none
+ * @param ownedDirectory the location of a dropped table or view if Bobbin chose a unique name for it, and otherwise null
  */
 public record MoveRelation(
         Kind kind,
@@ -34,29 +32,21 @@ public record MoveRelation(
             CatalogChecks.checkNameAvailable(attempt.metastore(), newName);
         }
         return new CommitDecision(
-                new Update.Move(new Pointer(name, kind, location), uuid, newName, true),
+                new Update.Move(new Pointer(name, kind, location), uuid, newName, false),
                 ChangeOutcome.ofDrop(newName == null ? location : null));
     }
 
+    /** A drop leaves no trace under any name. */
     @Override
     public Optional<ChangeOutcome> findEffect(Metastore metastore, String key) {
-        // Under its temporary name a table appears to be dropped, and a paused commit attempt may still rename it to or
-        // from that name.
-        var _ = metastore.resumeMove(key, kind, name, uuid, newName);
-        boolean wasMoved = isMoved(metastore);
-        checkState(
-                !metastore.resumeMove(key, kind, name, uuid, newName),
-                "%s has a temporary name that contains %s",
-                name,
-                key);
-        return CatalogChange.toEffect(wasMoved && isMoved(metastore));
+        return CatalogChange.toEffect(newName != null
+                && !newName.equals(name)
+                && findMetadataLocation(metastore, newName).isPresent());
     }
 
-    private boolean isMoved(Metastore metastore) {
-        return newName == null
-                ? findMetadataLocation(metastore, name).isEmpty()
-                : !newName.equals(name)
-                        && findMetadataLocation(metastore, newName).isPresent();
+    /** Returns whether the table or view still has {@code name}. */
+    public boolean isAtSource(Metastore metastore) {
+        return findMetadataLocation(metastore, name).isPresent();
     }
 
     private Optional<String> findMetadataLocation(Metastore metastore, QualifiedName candidate) {

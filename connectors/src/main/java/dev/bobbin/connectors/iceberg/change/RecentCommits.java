@@ -24,16 +24,21 @@ public record RecentCommits(TableMetadata table) {
         return Optional.ofNullable(table.properties().get(PREFIX + key))
                 .map(SPLITTER::splitToList)
                 .map(parts -> ChangeOutcome.ofRows(Long.parseLong(parts.get(1)), Strings.emptyToNull(parts.get(2))))
-                .or(() -> table.snapshots().stream()
-                        .map(Snapshot::summary)
-                        .filter(summary -> summary != null && key.equals(summary.get(Metastore.KEY_PROPERTY)))
-                        .map(summary -> ChangeOutcome.ofRows(
-                                Long.parseLong(summary.get(SnapshotChange.ROW_COUNT_PROPERTY)),
-                                summary.get(SnapshotChange.FILES_DIGEST_PROPERTY)))
-                        .findFirst());
+                .or(() -> findSnapshotOutcome(key));
     }
 
-    long getLastNumber() {
+    /** Looks only at the snapshots, which unlike properties are not copied to other tables. */
+    public Optional<ChangeOutcome> findSnapshotOutcome(String key) {
+        return table.snapshots().stream()
+                .map(Snapshot::summary)
+                .filter(summary -> summary != null && key.equals(summary.get(Metastore.KEY_PROPERTY)))
+                .map(summary -> ChangeOutcome.ofRows(
+                        Long.parseLong(summary.get(SnapshotChange.ROW_COUNT_PROPERTY)),
+                        summary.get(SnapshotChange.FILES_DIGEST_PROPERTY)))
+                .findFirst();
+    }
+
+    public long getLastNumber() {
         return getNumbers().values().stream().mapToLong(Long::longValue).max().orElse(0);
     }
 

@@ -1,7 +1,9 @@
 package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.NamedTable;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.iceberg.Snapshot;
@@ -13,18 +15,45 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uuid null if the name was free
  * @param snapshotId the current snapshot at that time, or null if there was none
+ * @param lastSequenceNumber of the table's snapshots at that time
+ * @param lastCommitNumber in the table's {@link RecentCommits} at that time
  */
 public record TableIdentity(
-        QualifiedName name, @Nullable String uuid, @Nullable Long snapshotId) {
+        QualifiedName name,
+        @Nullable String uuid,
+        @Nullable Long snapshotId,
+        long lastSequenceNumber,
+        long lastCommitNumber) {
     public static TableIdentity of(QualifiedName name, @Nullable TableMetadata table) {
         return table == null
-                ? new TableIdentity(name, null, null)
+                ? new TableIdentity(name, null, null, 0, 0)
                 : new TableIdentity(
                         name,
                         table.uuid(),
                         table.currentSnapshot() == null
                                 ? null
-                                : table.currentSnapshot().snapshotId());
+                                : table.currentSnapshot().snapshotId(),
+                        table.lastSequenceNumber(),
+                        new RecentCommits(table).getLastNumber());
+    }
+
+    /** Returns the table under its name or, if it is not there, under every other name that it has in the catalog. */
+    public List<NamedTable> searchCatalog(Metastore metastore) {
+        return findMetadata(metastore)
+                .map(table -> List.of(new NamedTable(name, table)))
+                .orElseGet(() ->
+                        uuid == null ? List.of() : metastore.searchTables(relation -> uuid.equals(relation.uuid())));
+    }
+
+    /** Returns whether it is certain that {@code current} still has every snapshot that was added since the change began. */
+    public boolean hasCompleteHistory(TableMetadata current) {
+        long laterCount = current.snapshots().stream()
+                .mapToLong(Snapshot::sequenceNumber)
+                .filter(number -> number > lastSequenceNumber)
+                .distinct()
+                .count();
+        // Format version 1 has no sequence numbers.
+        return lastSequenceNumber > 0 && laterCount == current.lastSequenceNumber() - lastSequenceNumber;
     }
 
     Optional<TableMetadata> findMetadata(Metastore metastore) {

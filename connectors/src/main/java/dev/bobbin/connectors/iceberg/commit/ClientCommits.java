@@ -15,7 +15,7 @@ import org.apache.iceberg.TableMetadata;
 /**
  * The commits that clients have named, as table properties, which survive snapshot expiry and are the same for all clusters.
  * {@code bobbin.client-key.KEY_DIGEST} has the commit's time, its row count and the digests of its statement and of
- * that statement's context. Release 0.2.0 stored no context digest.
+ * that statement's context, and the table's UUID, since other engines copy properties. Release 0.2.0 stored only the first three.
  */
 public record ClientCommits(TableMetadata table) {
     private static final String PREFIX = "bobbin.client-key.";
@@ -27,6 +27,7 @@ public record ClientCommits(TableMetadata table) {
     public Optional<Long> findRowCount(ClientKey key) {
         return Optional.ofNullable(table.properties().get(PREFIX + key.keyDigest()))
                 .map(SPLITTER::splitToList)
+                .filter(parts -> parts.size() <= 4 || parts.get(4).equals(table.uuid()))
                 .map(parts -> {
                     if (!parts.get(2).equals(key.statementDigest())) {
                         throw new BobbinException(
@@ -56,7 +57,8 @@ public record ClientCommits(TableMetadata table) {
                 .removeProperties(Set.copyOf(expired))
                 .setProperties(Map.of(
                         PREFIX + key.keyDigest(),
-                        epochMillis + "," + rowCount + "," + key.statementDigest() + "," + key.contextDigest()))
+                        epochMillis + "," + rowCount + "," + key.statementDigest() + "," + key.contextDigest()
+                                + (table.uuid() == null ? "" : "," + table.uuid())))
                 .build();
     }
 }

@@ -6,96 +6,147 @@ import dev.bobbin.connectors.iceberg.change.CommitDecision;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers.SentSwap;
 import dev.bobbin.connectors.iceberg.change.CreateTable;
+import dev.bobbin.connectors.iceberg.change.DropDamagedRelation;
+import dev.bobbin.connectors.iceberg.change.MoveRelation;
 import dev.bobbin.connectors.iceberg.change.RecentCommits;
+import dev.bobbin.connectors.iceberg.change.RemoveOrphanFiles;
+import dev.bobbin.connectors.iceberg.change.SchemaChange;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
+import dev.bobbin.connectors.iceberg.change.TableChange;
+import dev.bobbin.connectors.iceberg.change.TableIdentity;
+import dev.bobbin.connectors.iceberg.change.ViewChange;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
-import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
-import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
-import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.NamedTable;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.connectors.storage.FileStorage;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.util.LocationUtil;
 
 /** Infers the outcome of earlier commit attempts from the catalog's state, for a metastore without a ledger. */
 record CommitEvidence(Metastore metastore, FileStorage storage, String key, CatalogChange change) {
-    Optional<ChangeOutcome> findOutcome() {
-        Optional<ChangeOutcome> outcome = change.findEffect(metastore, key);
-        if (outcome.isPresent()) {
-            confirmCreation();
-        }
-        return outcome;
-    }
-
     /**
-     * A creation is conditional only on a free name. If a delayed one has created the table again, after it was dropped or
-     * renamed, this removes the repetition and leaves its files.
-     */
-    void confirmCreation() {
-        if (change instanceof CreateTable create && create.table().uuid() == null) {
-            QualifiedName name = create.table().name();
-            metastore
-                    .findTable(name)
-                    .filter(table -> new RecentCommits(table).findOutcome(key).isPresent())
-                    .filter(table -> !new CommitMarkers(storage, create.directory()).markCreation(table.uuid()))
-                    .ifPresent(table -> {
-                        Update drop = new Update.Move(
-                                new Pointer(name, Kind.TABLE, table.metadataFileLocation()), table.uuid(), null, false);
-                        var _ = metastore
-                                .prepareSwap(key, drop, ChangeOutcome.ofDrop(null), new StorageFileIo(storage))
-                                .apply(() -> {});
-                    });
-        }
-    }
-
-    /**
-     * Returns whether it is certain that no earlier swap has taken effect.
+     * Looks for the effect of the earlier swaps. A change that adds a snapshot knows them from its markers.
      *
-     * @param includesFuture whether it must also be certain that none will
+     * @param mayHaveSent whether a swap of any other change may have been sent, and its result is not known
      */
-    boolean excludesEffect(boolean includesFuture) {
-        if (!(change instanceof SnapshotChange snapshotChange)) {
-            return change.findEffect(metastore, key).isEmpty();
+    Effect findEffect(boolean mayHaveSent) {
+        return switch (change) {
+            case SnapshotChange snapshotChange ->
+                findTargetEffect().orElseGet(() -> findSnapshotEffect(snapshotChange));
+            case RemoveOrphanFiles _, DropDamagedRelation _ -> Effect.Status.NOT_APPLIED;
+            // A drop or a rename leaves no key, so before its first swap, what looks like its effect is another
+            // statement's.
+            case MoveRelation move -> mayHaveSent ? findMoveEffect(move) : Effect.Status.NOT_APPLIED;
+            case SchemaChange.DropSchema _ when !mayHaveSent -> Effect.Status.NOT_APPLIED;
+            case SchemaChange.DropSchema _, SchemaChange.CreateSchema _ ->
+                findTargetEffect().orElse(Effect.Status.NOT_APPLIED);
+            case TableChange _, ViewChange.CreateView _, ViewChange.CommentView _
+            when !mayHaveSent -> findTargetEffect().orElse(Effect.Status.NOT_APPLIED);
+            case TableChange tableChange -> {
+                TableIdentity table = tableChange.table();
+                yield findTableEffect(table.searchCatalog(metastore), List.of(table.lastCommitNumber() + 1));
+            }
+            case ViewChange.CreateView _, ViewChange.CommentView _ ->
+                findTargetEffect().or(this::searchViews).orElse(Effect.Status.NOT_APPLIED);
+        };
+    }
+
+    /** Looks for the effect of a swap that got an error. The library or a proxy may have repeated a request that had succeeded. */
+    Effect findFailedSwapEffect(Update update) {
+        Effect effect = switch (update) {
+            case Update.PutTable(QualifiedName _, TableMetadata base, TableMetadata updated)
+            when base != null -> {
+                List<NamedTable> tables = ((TableChange) change).table().searchCatalog(metastore);
+                yield tables.isEmpty() && !hasLaterVersion(base)
+                        ? Effect.Status.NOT_APPLIED
+                        : findTableEffect(tables, List.of(new RecentCommits(updated).getLastNumber()));
+            }
+            case Update.PutView _ -> findTargetEffect().or(this::searchViews).orElse(Effect.Status.NOT_APPLIED);
+            default -> findEffect(false);
+        };
+        return effect instanceof Effect.Pending ? Effect.Status.NOT_APPLIED : effect;
+    }
+
+    /** See {@link CreationEvidence#removeRepetition}. It does nothing for other changes. */
+    void removeRepeatedCreation() {
+        if (change instanceof CreateTable create && create.table().uuid() == null) {
+            new CreationEvidence(metastore, storage, key, create).removeRepetition();
         }
-        TableMetadata current =
-                metastore.findTable(snapshotChange.table().name()).orElse(null);
-        if (current != null && new RecentCommits(current).findOutcome(key).isPresent()) {
-            return false;
-        }
+    }
+
+    private Optional<Effect> findTargetEffect() {
+        return change.findEffect(metastore, key).map(Effect.Applied::new);
+    }
+
+    private Effect findSnapshotEffect(SnapshotChange snapshotChange) {
         List<SentSwap> swaps = new CommitMarkers(storage, snapshotChange.directory()).listSwaps();
         if (swaps.isEmpty()) {
-            return true;
+            return Effect.Status.NOT_APPLIED;
         }
         if (change instanceof CreateTable create && create.table().uuid() == null) {
-            return !includesFuture && !mayHaveCreated(create, swaps);
+            return new CreationEvidence(metastore, storage, key, create).findEffect(swaps);
         }
-        return current != null
-                && snapshotChange.table().matches(current)
-                && swaps.stream()
-                        .allMatch(swap -> (new RecentCommits(current).retains(swap.number())
-                                        || snapshotChange.hasCompleteHistory(current))
-                                && !(includesFuture && swap.baseSnapshotId() == CommitMarkers.getSnapshotId(current)));
+        return findTableEffect(
+                snapshotChange.table().searchCatalog(metastore),
+                swaps.stream().map(SentSwap::number).toList());
     }
 
-    /** A table that was created and then renamed or dropped has left a metadata file, or a purge has removed its manifest list. */
-    private boolean mayHaveCreated(CreateTable create, List<SentSwap> swaps) {
-        Set<String> locations = storage.listAllFiles(LocationUtil.stripTrailingSlash(create.location()) + "/metadata")
-                .keySet();
-        FileIO files = new StorageFileIo(storage);
-        return swaps.stream()
-                        .anyMatch(swap -> locations.stream()
-                                .noneMatch(location -> location.contains("/snap-" + swap.snapshotId() + "-")))
-                || locations.stream()
-                        .filter(location -> location.contains(".metadata.json"))
-                        .flatMap(location -> MetadataFiles.findMetadata(files, location).stream())
-                        .anyMatch(table ->
-                                new RecentCommits(table).findOutcome(key).isPresent());
+    /**
+     * @param tables the entries of the changed table in the catalog
+     * @param numbers the lowest that each swap would have in {@link RecentCommits}
+     */
+    private Effect findTableEffect(List<NamedTable> tables, List<Long> numbers) {
+        for (NamedTable table : tables) {
+            Optional<ChangeOutcome> outcome = new RecentCommits(table.metadata()).findOutcome(key);
+            if (outcome.isPresent()) {
+                return new Effect.Applied(outcome.get());
+            }
+        }
+        if (tables.size() != 1) {
+            return Effect.Status.UNKNOWN;
+        }
+        TableMetadata current = tables.getFirst().metadata();
+        boolean wouldShowKey = numbers.stream().allMatch(new RecentCommits(current)::retains)
+                || (change instanceof SnapshotChange snapshotChange
+                        && snapshotChange.table().hasCompleteHistory(current));
+        return wouldShowKey ? new Effect.Pending(tables.getFirst()) : Effect.Status.UNKNOWN;
+    }
+
+    /** Returns whether the server wrote a metadata file for this change. It outlives a table that is dropped without its files. */
+    private boolean hasLaterVersion(TableMetadata base) {
+        return base.metadataFileLocation() == null
+                || MetadataDirectory.list(storage, IcebergLocations.getMetadataDirectory(base))
+                        .readLaterVersions(base)
+                        .stream()
+                        .anyMatch(version ->
+                                new RecentCommits(version).findOutcome(key).isPresent());
+    }
+
+    private Effect findMoveEffect(MoveRelation move) {
+        // A paused attempt may still rename the table to or from its temporary name.
+        var _ = metastore.resumeMove(key, move.kind(), move.name(), move.uuid(), move.newName());
+        return findTargetEffect().orElseGet(() -> {
+            if (move.isAtSource(metastore)) {
+                return Effect.Status.NOT_APPLIED;
+            }
+            boolean isDropped = move.newName() == null
+                    && metastore.listRelations().stream()
+                            .noneMatch(
+                                    relation -> relation.isReadable() && Objects.equals(relation.uuid(), move.uuid()));
+            return isDropped ? new Effect.Applied(ChangeOutcome.ofDrop(null)) : Effect.Status.UNKNOWN;
+        });
+    }
+
+    private Optional<Effect> searchViews() {
+        return CatalogChange.toEffect(
+                        metastore.listRelations().stream().anyMatch(relation -> key.equals(relation.viewKey())))
+                .map(Effect.Applied::new);
     }
 
     /** Returns the update to send, which leaves evidence of itself. */

@@ -7,11 +7,12 @@ import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CommitAttempt;
 import dev.bobbin.connectors.iceberg.change.CommitDecision;
+import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
 import dev.bobbin.connectors.iceberg.change.MoveRelation;
-import dev.bobbin.connectors.iceberg.change.SchemaChange;
 import dev.bobbin.connectors.iceberg.change.TableChange;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Swap;
 import dev.bobbin.connectors.iceberg.metastore.Update;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>With a ledger, the swap also inserts the key, so only one outcome can ever be recorded, a rejection included. Without
  * one, the attempt looks for the change's effect after it has decided: an effect that is absent then was absent from the base.
+ * Only proof that the change has no {@link Effect} allows a repetition, a rejection or the deletion of an attempt's files.
  */
 public record Committer(
         Metastore metastore,
@@ -51,11 +53,22 @@ public record Committer(
     private static final Backoff BACKOFF = new Backoff(5, 200);
     private static final String LOOK_UP_ACTION = "look for an earlier commit";
 
+    /** What one call of {@link #commit} knows about the swaps that may have been sent. */
+    private static final class SentSwaps {
+        final DelayedSwapFence delayedSwapFence = new DelayedSwapFence();
+        boolean hasUnknownResult;
+
+        boolean mayHaveEffect(CommitFence fence) {
+            return hasUnknownResult || fence.mayHavePassed();
+        }
+    }
+
     public ChangeOutcome commit(List<WrittenFile> files, CommitFence fence) {
+        SentSwaps swaps = new SentSwaps();
         try {
-            return calls.retry().call(Committer::isRefusal, () -> commitDespiteConflicts(files, fence));
+            return calls.retry().call(Committer::isRefusal, () -> commitDespiteConflicts(files, fence, swaps));
         } catch (BobbinException e) {
-            if (isRefusal(e) && calls.call(LOOK_UP_ACTION, () -> getEvidence().excludesEffect(true))) {
+            if (isRefusal(e) && findEffect(fence, swaps) == Effect.Status.NOT_APPLIED) {
                 return ChangeOutcome.ofRejection(e.getFailure());
             }
             throw e;
@@ -66,11 +79,11 @@ public record Committer(
         return Failure.from(failure).hasCode(ConnectorErrorCode.ICEBERG_COMMIT_REFUSED);
     }
 
-    private ChangeOutcome commitDespiteConflicts(List<WrittenFile> files, CommitFence fence) {
+    private ChangeOutcome commitDespiteConflicts(List<WrittenFile> files, CommitFence fence, SentSwaps swaps) {
         for (int tryCount = 1; tryCount <= MAX_TRY_COUNT; tryCount++) {
             CommitAttempt attempt = new CommitAttempt(key, files, metastore, reader, new StorageFileIo(storage));
             Optional<ChangeOutcome> outcome = calls.call("read its ledger", () -> metastore.findOutcome(key))
-                    .or(() -> tryCommit(attempt, fence));
+                    .or(() -> tryCommit(attempt, fence, swaps));
             if (outcome.isPresent()) {
                 return outcome.get();
             }
@@ -83,19 +96,20 @@ public record Committer(
                         .formatted(calls.catalog(), MAX_TRY_COUNT));
     }
 
-    /** Returns empty if a concurrent change committed first. */
-    private Optional<ChangeOutcome> tryCommit(CommitAttempt attempt, CommitFence fence) {
+    /** Returns empty if the catalog must be read again, as after a concurrent change. */
+    private Optional<ChangeOutcome> tryCommit(CommitAttempt attempt, CommitFence fence, SentSwaps swaps) {
         boolean mayBeCommitted = false;
         try {
             CommitDecision decision = calls.call("prepare a commit", () -> decideUpdate(attempt));
-            // A drop or a rename leaves no key, so before its first swap, what looks like its effect is another
-            // statement's.
-            boolean leavesKey = !(change instanceof MoveRelation || change instanceof SchemaChange.DropSchema);
-            if (!metastore.hasLedger() && (leavesKey || fence.mayHavePassed())) {
-                Optional<ChangeOutcome> inferred = calls.call(LOOK_UP_ACTION, () -> inferOutcome(decision));
-                if (inferred.isPresent()) {
-                    return inferred;
-                }
+            Effect effect = metastore.hasLedger() ? Effect.Status.NOT_APPLIED : findEffect(fence, swaps);
+            if (effect instanceof Effect.Applied(ChangeOutcome outcome)) {
+                return confirmOutcome(outcome);
+            }
+            if (effect == Effect.Status.UNKNOWN) {
+                throw createUnknownError();
+            }
+            if (effect instanceof Effect.Pending pending && !excludeDelayedSwaps(pending, decision, swaps)) {
+                return Optional.empty();
             }
             Update update = metastore.hasLedger()
                     ? decision.update()
@@ -107,16 +121,15 @@ public record Committer(
             mayBeCommitted = true;
             Swap.Result result = calls.callOnce("commit", () -> swap.apply(fence));
             if (result == Swap.Status.APPLIED) {
-                if (!metastore.hasLedger()) {
-                    calls.run(LOOK_UP_ACTION, getEvidence()::confirmCreation);
-                }
-                return Optional.of(decision.outcome());
+                return confirmOutcome(decision.outcome());
             }
-            mayBeCommitted = calls.call(LOOK_UP_ACTION, () -> mayBeApplied(result));
-            if (result instanceof Swap.Refused(RuntimeException cause)) {
-                throw new BobbinException(
-                        ConnectorErrorCode.ICEBERG_COMMIT_REFUSED, calls.describeFailure("commit", cause));
+            Effect ownEffect = calls.call(LOOK_UP_ACTION, () -> findFailedSwapEffect(update, result));
+            if (ownEffect instanceof Effect.Applied(ChangeOutcome outcome)) {
+                return confirmOutcome(outcome);
             }
+            mayBeCommitted = ownEffect != Effect.Status.NOT_APPLIED;
+            swaps.hasUnknownResult |= mayBeCommitted;
+            checkNotRefused(result);
             return Optional.empty();
         } finally {
             if (!mayBeCommitted) {
@@ -125,14 +138,58 @@ public record Committer(
         }
     }
 
-    /** A driver or a proxy may have repeated a request that had succeeded, so a conflict proves nothing by itself. */
-    private boolean mayBeApplied(Swap.Result result) {
+    /** A driver or a proxy may have repeated a request that had succeeded, so an error proves nothing by itself. */
+    private Effect findFailedSwapEffect(Update update, Swap.Result result) {
         if (metastore.hasLedger()) {
-            return metastore.findOutcome(key).isPresent();
+            return metastore.findOutcome(key).<Effect>map(Effect.Applied::new).orElse(Effect.Status.NOT_APPLIED);
         }
-        return result == Swap.Status.CONFLICT
-                ? !getEvidence().excludesEffect(false)
-                : change.findEffect(metastore, key).isPresent();
+        return result == Swap.Status.UNKNOWN
+                ? Effect.Status.UNKNOWN
+                : getEvidence().findFailedSwapEffect(update);
+    }
+
+    private Effect findEffect(CommitFence fence, SentSwaps swaps) {
+        return calls.call(LOOK_UP_ACTION, () -> getEvidence().findEffect(swaps.mayHaveEffect(fence)));
+    }
+
+    private Optional<ChangeOutcome> confirmOutcome(ChangeOutcome outcome) {
+        if (!metastore.hasLedger()) {
+            calls.run(LOOK_UP_ACTION, getEvidence()::removeRepeatedCreation);
+            if (change instanceof ExpireSnapshots expiry && outcome.rejection() == null) {
+                calls.run("restore references", () -> expiry.restoreReferences(metastore, storage, key));
+            }
+            if (change instanceof MoveRelation move && move.kind() == PointerStore.Kind.TABLE) {
+                calls.run(
+                        "delete the files of " + move.name(),
+                        () -> new FileCleaner(metastore, storage).purgeFiles(move, outcome));
+            }
+        }
+        return Optional.of(outcome);
+    }
+
+    /** Returns whether {@code decision} can proceed although an earlier swap may be in flight. If not, it acts against that swap. */
+    private boolean excludeDelayedSwaps(Effect.Pending pending, CommitDecision decision, SentSwaps swaps) {
+        if (pending.table() == null) {
+            // Only a table that has the name can stop a delayed creation.
+            if (decision.outcome().rejection() != null) {
+                throw createUnknownError();
+            }
+            return true;
+        }
+        Optional<Update> update = swaps.delayedSwapFence.findUpdate(pending.table(), decision);
+        update.ifPresent(found -> checkNotRefused(calls.call(
+                "commit",
+                () -> metastore
+                        .prepareSwap(key, found, decision.outcome(), new StorageFileIo(storage))
+                        .apply(() -> {}))));
+        return update.isEmpty();
+    }
+
+    private void checkNotRefused(Swap.Result result) {
+        if (result instanceof Swap.Refused(RuntimeException cause)) {
+            throw new BobbinException(
+                    ConnectorErrorCode.ICEBERG_COMMIT_REFUSED, calls.describeFailure("commit", cause));
+        }
     }
 
     private CommitDecision decideUpdate(CommitAttempt attempt) {
@@ -190,17 +247,11 @@ public record Committer(
                 .map(rowCount -> new CommitDecision(update, ChangeOutcome.ofRows(rowCount, null)));
     }
 
-    private Optional<ChangeOutcome> inferOutcome(CommitDecision decision) {
-        // A rejection lets the files be removed, so no earlier swap may still be able to take effect.
-        if (getEvidence().excludesEffect(decision.outcome().rejection() != null)) {
-            return Optional.empty();
-        }
-        return Optional.of(getEvidence()
-                .findOutcome()
-                .orElseThrow(() -> new BobbinException(
-                        ConnectorErrorCode.ICEBERG_CATALOG_ERROR,
-                        "Catalog %s no longer shows whether an earlier commit of %s took effect"
-                                .formatted(calls.catalog(), key))));
+    private BobbinException createUnknownError() {
+        return new BobbinException(
+                ConnectorErrorCode.ICEBERG_CATALOG_ERROR,
+                "Catalog %s no longer shows whether an earlier commit of %s took effect"
+                        .formatted(calls.catalog(), key));
     }
 
     private CommitEvidence getEvidence() {

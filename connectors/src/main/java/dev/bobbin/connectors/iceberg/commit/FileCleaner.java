@@ -6,18 +6,19 @@ import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.iceberg.change.CreateTable;
 import dev.bobbin.connectors.iceberg.change.MoveRelation;
+import dev.bobbin.connectors.iceberg.change.RecentCommits;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
+import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
-import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
-import dev.bobbin.connectors.iceberg.metastore.PointerStore;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.Swap;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.connectors.iceberg.writer.WrittenFile;
 import dev.bobbin.connectors.storage.FileStorage;
-import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
@@ -25,38 +26,75 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.FileIO;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.apache.iceberg.util.LocationUtil;
 
 /** Removes the files that a decided change has made garbage. Every step can be repeated. */
 public record FileCleaner(Metastore metastore, FileStorage storage) {
-    private static final Logger LOG = LoggerFactory.getLogger(FileCleaner.class);
-
     public void cleanUp(String key, CatalogChange change, List<WrittenFile> keptFiles, boolean committed) {
         if (change instanceof SnapshotChange snapshotChange) {
-            Optional<ChangeOutcome> commit =
-                    findCommit(key, change, committed).filter(outcome -> outcome.rejection() == null);
-            removeUnusedFiles(snapshotChange, commit, keptFiles, committed);
-        } else if (change instanceof MoveRelation move) {
-            if (metastore.hasLedger()) {
-                metastore
-                        .findOutcome(key)
-                        .map(ChangeOutcome::droppedMetadataLocation)
-                        .ifPresent(location -> purgeFiles(move, location));
-            } else {
-                var _ = metastore.resumeMove(key, move.kind(), move.name(), move.uuid(), move.newName());
+            Optional<ChangeOutcome> recorded =
+                    metastore.hasLedger() ? metastore.findOutcome(key) : change.findEffect(metastore, key);
+            if (metastore.hasLedger() && recorded.isEmpty() && !committed) {
+                // An operator may have deleted the ledger's row.
+                if (isInCatalog(key, snapshotChange)) {
+                    return;
+                }
+                recorded = Optional.of(abortChange(key));
             }
+            if (!metastore.hasLedger()) {
+                if (snapshotChange instanceof CreateTable create) {
+                    metastore.undoMove(key, Kind.TABLE, create.table().name());
+                }
+                new CommitEvidence(metastore, storage, key, change).removeRepeatedCreation();
+            }
+            removeUnusedFiles(
+                    key, snapshotChange, recorded.filter(outcome -> outcome.rejection() == null), keptFiles, committed);
+        } else if (change instanceof MoveRelation move) {
+            metastore.undoMove(key, move.kind(), move.name());
+            metastore.findOutcome(key).ifPresent(outcome -> purgeFiles(move, outcome));
         }
     }
 
-    private Optional<ChangeOutcome> findCommit(String key, CatalogChange change, boolean committed) {
-        if (!metastore.hasLedger()) {
-            return new CommitEvidence(metastore, storage, key, change).findOutcome();
+    /** Deletes the files of the table or view that {@code move} has dropped, if any. */
+    void purgeFiles(MoveRelation move, ChangeOutcome outcome) {
+        String location = outcome.droppedMetadataLocation();
+        if (location != null && move.kind() == Kind.TABLE) {
+            getGuard().purgeTable(location, move.ownedDirectory());
+        } else if (location != null) {
+            getGuard().purgeView(location, move.ownedDirectory());
         }
-        Optional<ChangeOutcome> recorded = metastore.findOutcome(key);
-        return recorded.isPresent() || committed ? recorded : Optional.of(abortChange(key));
+    }
+
+    /** Returns whether a table in the catalog has the change's snapshot or one of its files. */
+    private boolean isInCatalog(String key, SnapshotChange change) {
+        if (change instanceof CreateTable create && create.table().uuid() == null) {
+            String directory = LocationUtil.stripTrailingSlash(create.location()) + "/metadata";
+            // A commit writes its metadata file first.
+            return !MetadataDirectory.list(storage, directory)
+                            .getMetadataFiles()
+                            .isEmpty()
+                    && metastore.listRelations().stream()
+                            .filter(relation -> relation.directories().stream()
+                                    .anyMatch(other -> IcebergLocations.isInside(other, create.location())))
+                            .anyMatch(relation -> create.ownsLocation()
+                                    || metastore
+                                            .findTable(relation.name())
+                                            .map(table -> hasTrace(key, change, table))
+                                            .orElse(true));
+        }
+        return !storage.listAllFiles(change.directory()).isEmpty()
+                && change.table().searchCatalog(metastore).stream()
+                        .anyMatch(table -> hasTrace(key, change, table.metadata()));
+    }
+
+    private boolean hasTrace(String key, SnapshotChange change, TableMetadata table) {
+        return new RecentCommits(table).findSnapshotOutcome(key).isPresent()
+                || (!change.table().hasCompleteHistory(table)
+                        && TableFiles.list(table, new StorageFileIo(storage), false).contentFiles().stream()
+                                .anyMatch(location -> IcebergLocations.isInside(location, change.directory())));
     }
 
     /** Records a rejection, so that a swap that is still in flight fails. Returns that swap's outcome if it was first. */
@@ -76,7 +114,11 @@ public record FileCleaner(Metastore metastore, FileStorage storage) {
      * other files than those that were committed, or believe that none were.
      */
     private void removeUnusedFiles(
-            SnapshotChange change, Optional<ChangeOutcome> commit, List<WrittenFile> keptFiles, boolean committed) {
+            String key,
+            SnapshotChange change,
+            Optional<ChangeOutcome> commit,
+            List<WrittenFile> keptFiles,
+            boolean committed) {
         Set<String> markers =
                 metastore.hasLedger() ? Set.of() : new CommitMarkers(storage, change.directory()).listLocations();
         if (commit.isEmpty() && !markers.isEmpty()) {
@@ -84,52 +126,38 @@ public record FileCleaner(Metastore metastore, FileStorage storage) {
             return;
         }
         if (commit.isEmpty() && !committed) {
-            storage.cleanDirectory(
-                    change instanceof CreateTable create && create.ownsLocation()
-                            ? create.location()
-                            : change.directory(),
-                    Set.of());
+            getGuard()
+                    .deleteUncommittedFiles(
+                            change instanceof CreateTable create && create.ownsLocation()
+                                    ? create.location()
+                                    : change.directory(),
+                            Set.of());
         } else if (commit.isPresent() && commit.get().filesDigest() == null) {
-            storage.cleanDirectory(change.directory(), markers);
+            getGuard().deleteUncommittedFiles(change.directory(), markers);
         } else if (commit.isEmpty()
                 || Objects.equals(commit.get().filesDigest(), WrittenFile.computeDigest(keptFiles))) {
-            storage.cleanDirectory(
-                    change.directory(),
-                    Sets.union(
-                            markers,
-                            keptFiles.stream().map(WrittenFile::location).collect(Collectors.toSet())));
+            getGuard()
+                    .deleteUncommittedFiles(
+                            change.directory(), Sets.union(markers, selectCommittedLocations(key, change, keptFiles)));
         }
     }
 
-    /** The metadata file goes last. A new table can take the location only once it is empty, so none of its files is in the listing. */
-    private void purgeFiles(MoveRelation drop, String metadataLocation) {
-        FileIO files = new StorageFileIo(storage);
-        Optional<Set<String>> ownedFiles =
-                Optional.ofNullable(drop.ownedDirectory()).flatMap(this::listIfPermitted);
-        if (!files.newInputFile(metadataLocation).exists()) {
-            return;
-        }
-        TableMetadata table = drop.kind() == PointerStore.Kind.TABLE
-                ? MetadataFiles.findMetadata(files, metadataLocation).orElse(null)
-                : null;
-        if (drop.kind() == PointerStore.Kind.TABLE && (table == null || !IcebergLocations.allowsDeletion(table))) {
-            return;
-        }
-        if (ownedFiles.isPresent()) {
-            storage.deleteFiles(List.copyOf(Sets.difference(ownedFiles.get(), Set.of(metadataLocation))));
-        } else if (table != null) {
-            TableFiles.list(table, files, true).deleteOwned(storage);
-        }
-        files.deleteFile(metadataLocation);
-        Optional.ofNullable(drop.ownedDirectory()).ifPresent(storage::deleteEmptyDirectories);
+    /** In format version 3 the commit has converted the tasks' position deletes to deletion vectors. */
+    private Set<String> selectCommittedLocations(String key, SnapshotChange change, List<WrittenFile> files) {
+        boolean hasVectors = files.stream().anyMatch(file -> file.deletion() != null)
+                && metastore.findTable(change.table().name()).stream()
+                        .flatMap(table -> table.snapshots().stream())
+                        .map(Snapshot::summary)
+                        .anyMatch(summary -> summary != null
+                                && key.equals(summary.get(Metastore.KEY_PROPERTY))
+                                && summary.containsKey(SnapshotSummary.ADDED_DVS_PROP));
+        return files.stream()
+                .filter(file -> !hasVectors || file.deletion() == null)
+                .map(WrittenFile::location)
+                .collect(Collectors.toSet());
     }
 
-    private Optional<Set<String>> listIfPermitted(String directory) {
-        try {
-            return Optional.of(storage.listAllFiles(directory).keySet());
-        } catch (BobbinException e) {
-            LOG.warn("Deleting only the files in {} that its metadata refers to: {}", directory, e.getMessage());
-            return Optional.empty();
-        }
+    private DeletionGuard getGuard() {
+        return new DeletionGuard(metastore, storage);
     }
 }

@@ -1,10 +1,11 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Files;
-import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.LocationUtil;
@@ -13,6 +14,7 @@ import org.apache.iceberg.util.LocationUtil;
 public final class IcebergLocations {
     private static final Pattern LOCAL_SCHEME = Pattern.compile("^file:");
     private static final Pattern S3_SCHEME = Pattern.compile("^s3[an]:");
+    private static final Pattern WRITE_FILE = Pattern.compile(".*/([0-9a-f]{32})/[^/]+", Pattern.DOTALL);
 
     private IcebergLocations() {}
 
@@ -29,23 +31,31 @@ public final class IcebergLocations {
         return getDirectory(table, TableProperties.WRITE_DATA_LOCATION, "data");
     }
 
-    /**
-     * Returns whether the table may delete a file that it refers to. It owns those in its data and metadata directories, unless
-     * {@code gc.enabled} is false. Any other file was imported, and may belong to another table.
-     */
-    public static Predicate<String> createOwnershipTest(TableMetadata table) {
-        if (!allowsDeletion(table)) {
-            return _ -> false;
-        }
-        List<String> prefixes = Stream.of(
-                        getDataDirectory(table),
-                        getMetadataDirectory(table),
-                        table.location() + "/data",
-                        table.location() + "/metadata")
-                .map(directory -> normalize(directory) + "/")
-                .distinct()
-                .toList();
-        return location -> prefixes.stream().anyMatch(normalize(location)::startsWith);
+    /** Returns the directories in which the table's writers create files, and the defaults of those. */
+    public static Set<String> getFileDirectories(TableMetadata table) {
+        String location = LocationUtil.stripTrailingSlash(table.location());
+        return ImmutableSet.of(
+                getDataDirectory(table), getMetadataDirectory(table), location + "/data", location + "/metadata");
+    }
+
+    /** Returns the key of the change in whose {@linkplain #getWriteDirectory directory} the file is. */
+    public static Optional<String> findWriteKey(String location) {
+        return Optional.of(WRITE_FILE.matcher(location))
+                .filter(Matcher::matches)
+                .map(write -> write.group(1));
+    }
+
+    public static String getParent(String location) {
+        return location.substring(0, Math.max(location.lastIndexOf('/'), 0));
+    }
+
+    public static String getFileName(String location) {
+        return location.substring(location.lastIndexOf('/') + 1);
+    }
+
+    /** Returns whether {@code path} is {@code ancestor} or below it, in any spelling. */
+    public static boolean isInside(String path, String ancestor) {
+        return (normalize(path) + "/").startsWith(normalize(ancestor) + "/");
     }
 
     public static boolean allowsDeletion(TableMetadata table) {

@@ -1,9 +1,15 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.storage.FileStream;
 import dev.bobbin.core.error.Failure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableMetadata;
@@ -12,6 +18,7 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Type;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -19,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads a table's metadata file. */
 public final class MetadataFiles {
     private static final JsonMapper MAPPER = new JsonMapper();
+    private static final int GZIP_BUFFER_BYTES = 8192;
 
     private MetadataFiles() {}
 
@@ -39,7 +47,31 @@ public final class MetadataFiles {
         return readIfValid(() -> readMetadata(io, location));
     }
 
-    static <T> Optional<T> readIfValid(Supplier<T> reader) {
+    /** Returns the UUID in a table's or a view's metadata file of any format version. It reads no further than that. */
+    static Optional<String> findUuid(FileStorage storage, String location) {
+        return readIfValid(() -> {
+                    try (InputStream file = new FileStream(storage.openFile(storage.describeFile(location)));
+                            JsonParser parser = MAPPER.createParser(
+                                    TableMetadataParser.Codec.fromFileName(location) == TableMetadataParser.Codec.GZIP
+                                            ? new GZIPInputStream(file, GZIP_BUFFER_BYTES)
+                                            : file)) {
+                        parser.nextToken();
+                        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                            parser.nextToken();
+                            if (name.equals("table-uuid") || name.equals("view-uuid")) {
+                                return Optional.of(parser.getString());
+                            }
+                            parser.skipChildren();
+                        }
+                        return Optional.<String>empty();
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .flatMap(uuid -> uuid);
+    }
+
+    public static <T> Optional<T> readIfValid(Supplier<T> reader) {
         try {
             return Optional.of(reader.get());
         } catch (RuntimeException e) {

@@ -1,7 +1,9 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
@@ -23,6 +25,22 @@ public interface Metastore {
     Optional<TableMetadata> findTable(QualifiedName name);
 
     Optional<ViewMetadata> findView(QualifiedName name);
+
+    /** Returns every table and view, also those in nested namespaces. It loads the metadata of each, so it can be slow. */
+    List<RelationSummary> listRelations();
+
+    /** Returns the tables whose summaries satisfy {@code filter}. It is as slow as {@link #listRelations}. */
+    default List<NamedTable> searchTables(Predicate<RelationSummary> filter) {
+        return listRelations().stream()
+                .filter(relation ->
+                        relation.kind() == PointerStore.Kind.TABLE && relation.isReadable() && filter.test(relation))
+                .flatMap(relation -> findTable(relation.name())
+                        .filter(table -> Objects.equals(table.uuid(), relation.uuid()))
+                        .map(table -> new NamedTable(relation.name(), table))
+                        .stream())
+                .distinct()
+                .toList();
+    }
 
     /** Returns the pointer of a table or view whose metadata file is missing or invalid. A REST catalog does not reveal those. */
     default Optional<PointerStore.Pointer> findDamagedPointer(QualifiedName name, PointerStore.Kind kind) {
@@ -67,4 +85,7 @@ public interface Metastore {
             @Nullable QualifiedName newName) {
         return false;
     }
+
+    /** Gives {@code name} back to a table or view that an attempt of the {@link Update.Move} of {@code key} has left elsewhere. */
+    default void undoMove(String key, PointerStore.Kind kind, QualifiedName name) {}
 }

@@ -3,16 +3,19 @@ package dev.bobbin.connectors.iceberg.metastore;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
+import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -33,6 +36,8 @@ public final class PointerMetastore implements Metastore {
     private final FileIO files;
     private final Warehouse warehouse;
     private final Cache<String, TableMetadata> tables = MetadataCaches.create(table -> table);
+    private final Cache<Pointer, RelationSummary> summaries =
+            Caffeine.newBuilder().softValues().build();
 
     public PointerMetastore(PointerStore store, FileIO files, Warehouse warehouse) {
         this.store = store;
@@ -79,6 +84,30 @@ public final class PointerMetastore implements Metastore {
                                 () -> kind == Kind.TABLE ? readTable(location) : readView(location))
                         .isEmpty())
                 .map(location -> new Pointer(name, kind, location));
+    }
+
+    @Override
+    public List<RelationSummary> listRelations() {
+        List<Pointer> pointers = store.listAllPointers();
+        summaries.asMap().keySet().retainAll(Set.copyOf(pointers));
+        return ParallelLoader.loadAll(pointers, this::summarizeRelation);
+    }
+
+    private RelationSummary summarizeRelation(Pointer pointer) {
+        RelationSummary summary = summaries.getIfPresent(pointer);
+        if (summary != null) {
+            return summary;
+        }
+        String location = pointer.metadataLocation();
+        try {
+            summary = pointer.kind() == Kind.TABLE
+                    ? RelationSummary.ofTable(pointer.name(), MetadataFiles.readMetadata(files, location))
+                    : RelationSummary.ofView(pointer.name(), ViewMetadataParser.read(files, location));
+        } catch (RuntimeException _) {
+            return RelationSummary.ofUnreadable(pointer.name(), pointer.kind(), location);
+        }
+        summaries.put(pointer, summary);
+        return summary;
     }
 
     private TableMetadata readTable(String location) {

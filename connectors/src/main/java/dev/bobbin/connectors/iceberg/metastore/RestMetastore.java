@@ -3,15 +3,12 @@ package dev.bobbin.connectors.iceberg.metastore;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import dev.bobbin.connectors.ConnectorErrorCode;
+import com.google.common.collect.Maps;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
-import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTransaction;
@@ -41,26 +38,18 @@ import org.apache.iceberg.view.ViewBuilder;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewOperations;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A catalog that is accessed through Iceberg's REST protocol. The server writes the metadata files, and it has no ledger. */
 public final class RestMetastore implements Metastore {
-    private static final Logger LOG = LoggerFactory.getLogger(RestMetastore.class);
-
     private final SessionCatalog.SessionContext context = SessionCatalog.SessionContext.createEmpty();
     private final RESTSessionCatalog client;
-    private final FileIO files;
-    private final FileStorage storage;
 
     /** @param properties with the Iceberg library's property names */
-    public RestMetastore(String name, Map<String, String> properties, FileIO files, FileStorage storage) {
-        this.files = files;
-        this.storage = storage;
+    public RestMetastore(String name, Map<String, String> properties, FileIO files) {
         client = new RESTSessionCatalog(
-                settings -> HTTPClient.builder(settings)
+                settings -> RestRequirements.wrapClient(HTTPClient.builder(settings)
                         .uri(settings.get(CatalogProperties.URI))
-                        .build(),
+                        .build()),
                 (_, _) -> files);
         client.initialize(name, properties);
     }
@@ -90,6 +79,10 @@ public final class RestMetastore implements Metastore {
 
     @Override
     public Optional<TableMetadata> findTable(QualifiedName name) {
+        return loadTable(name).or(() -> restoreName(Kind.TABLE, name) ? loadTable(name) : Optional.empty());
+    }
+
+    private Optional<TableMetadata> loadTable(QualifiedName name) {
         return findOperations(name).map(TableOperations::current);
     }
 
@@ -101,12 +94,41 @@ public final class RestMetastore implements Metastore {
 
     @Override
     public Optional<ViewMetadata> findView(QualifiedName name) {
+        return loadView(name).or(() -> restoreName(Kind.VIEW, name) ? loadView(name) : Optional.empty());
+    }
+
+    @Override
+    public List<RelationSummary> listRelations() {
+        return new RestRelations(client, context).listRelations();
+    }
+
+    /** Gives {@code name} back to a table or view that a delayed request has renamed. Returns whether there was one. */
+    private boolean restoreName(Kind kind, QualifiedName name) {
+        Swap.Result result = send(() -> {
+            for (String candidate : listNames(kind, name.schema())) {
+                TemporaryName parts = new TemporaryName(candidate);
+                QualifiedName temporary = new QualifiedName(name.schema(), candidate);
+                if (parts.hasSource(name)
+                        && loadRelation(kind, temporary)
+                                .filter(relation -> parts.isAbandoned(relation.uuid()))
+                                .isPresent()) {
+                    // Another node may be first.
+                    var _ = tryRename(kind, temporary, name);
+                    return Swap.Status.APPLIED;
+                }
+            }
+            return Swap.Status.NOT_FOUND;
+        });
+        return result == Swap.Status.APPLIED;
+    }
+
+    private Optional<ViewMetadata> loadView(QualifiedName name) {
         return findObject(() -> ((BaseView) client.loadView(context, toIdentifier(name)))
                 .operations()
                 .current());
     }
 
-    private static <T> Optional<T> findObject(Supplier<T> request) {
+    static <T> Optional<T> findObject(Supplier<T> request) {
         try {
             return Optional.of(request.get());
         } catch (NoSuchTableException | NoSuchViewException | NoSuchNamespaceException e) {
@@ -138,7 +160,8 @@ public final class RestMetastore implements Metastore {
         if (update instanceof Update.Move move) {
             RestMove requests =
                     new RestMove(this, key, move.base().kind(), move.base().name(), move.uuid(), move.newName());
-            return fence -> send(() -> requests.apply(fence, move.deletesFiles()));
+            return fence -> send(() ->
+                    requests.apply(fence, move.requiresBase() ? move.base().metadataLocation() : null));
         }
         Runnable request;
         try {
@@ -157,6 +180,31 @@ public final class RestMetastore implements Metastore {
     public boolean resumeMove(
             String key, Kind kind, QualifiedName name, @Nullable String uuid, @Nullable QualifiedName newName) {
         return new RestMove(this, key, kind, name, uuid, newName).resume();
+    }
+
+    @Override
+    public void undoMove(String key, Kind kind, QualifiedName name) {
+        for (QualifiedName temporary : listTemporaryNames(key, kind, name.schema())) {
+            var _ = tryRename(kind, temporary, name);
+        }
+    }
+
+    List<QualifiedName> listTemporaryNames(String key, Kind kind, String schema) {
+        return listNames(kind, schema).stream()
+                .filter(candidate -> candidate.startsWith(TemporaryName.getPrefix(key)))
+                .map(candidate -> new QualifiedName(schema, candidate))
+                .toList();
+    }
+
+    private List<String> listNames(Kind kind, String schema) {
+        return kind == Kind.TABLE ? listTables(schema) : listViews(schema);
+    }
+
+    private Swap.Result tryRename(Kind kind, QualifiedName name, QualifiedName newName) {
+        return send(() -> {
+            rename(kind, name, newName);
+            return Swap.Status.APPLIED;
+        });
     }
 
     static Swap.Result send(Supplier<Swap.Status> request) {
@@ -181,12 +229,10 @@ public final class RestMetastore implements Metastore {
         };
     }
 
-    boolean hasUuid(Kind kind, QualifiedName name, @Nullable String uuid) {
+    Optional<RelationSummary> loadRelation(Kind kind, QualifiedName name) {
         return kind == Kind.TABLE
-                ? findTable(name)
-                        .filter(table -> Objects.equals(table.uuid(), uuid))
-                        .isPresent()
-                : findView(name).filter(view -> view.uuid().equals(uuid)).isPresent();
+                ? loadTable(name).map(table -> RelationSummary.ofTable(name, table))
+                : loadView(name).map(view -> RelationSummary.ofView(name, view));
     }
 
     void rename(Kind kind, QualifiedName name, QualifiedName newName) {
@@ -197,38 +243,12 @@ public final class RestMetastore implements Metastore {
         }
     }
 
-    /** A purge makes the server delete every file that the table refers to, so it is requested only if the table owns them all. */
-    void drop(Kind kind, QualifiedName name, boolean deletesFiles) {
-        if (kind == Kind.VIEW) {
-            if (!client.dropView(context, toIdentifier(name))) {
-                throw new NoSuchViewException("%s", name);
-            }
-            return;
-        }
-        Optional<TableFiles> referenced = findTable(name)
-                .filter(table -> deletesFiles && IcebergLocations.allowsDeletion(table))
-                .flatMap(this::findFiles);
-        boolean purges = referenced.filter(TableFiles::areAllOwned).isPresent();
-        if (!(purges
-                ? client.purgeTable(context, toIdentifier(name))
-                : client.dropTable(context, toIdentifier(name)))) {
+    /** It never requests a purge, with which the server would also delete imported files and those of other tables. */
+    void drop(Kind kind, QualifiedName name) {
+        if (!(kind == Kind.TABLE
+                ? client.dropTable(context, toIdentifier(name))
+                : client.dropView(context, toIdentifier(name)))) {
             throw new NoSuchTableException("%s", name);
-        }
-        if (!purges) {
-            referenced.ifPresent(tableFiles -> tableFiles.deleteOwned(storage));
-        }
-    }
-
-    /** Returns nothing if the manifests are damaged or in an unsupported storage. The table can still be dropped. */
-    private Optional<TableFiles> findFiles(TableMetadata table) {
-        try {
-            return Optional.of(TableFiles.list(table, files, true));
-        } catch (RuntimeException e) {
-            if (Failure.from(e).hasCode(ConnectorErrorCode.STORAGE_ERROR)) {
-                throw e;
-            }
-            LOG.warn("Keeping the files in {}, whose manifests cannot be read: {}", table.location(), e.toString());
-            return Optional.empty();
         }
     }
 
@@ -238,11 +258,19 @@ public final class RestMetastore implements Metastore {
             case Update.CreateSchema(String schema) ->
                 () -> client.createNamespace(context, Namespace.of(schema), ImmutableMap.of(KEY_PROPERTY, key));
             case Update.DropSchema(String schema) -> () -> client.dropNamespace(context, Namespace.of(schema));
+            case Update.PutTable put
+            when put.base() != null -> {
+                TableOperations operations =
+                        findOperations(put.name()).orElseThrow(() -> new NoSuchTableException("%s", put.name()));
+                yield () -> RestRequirements.commitUpdate(operations, requireNonNull(put.base()), put.updated());
+            }
             case Update.PutTable put -> {
-                TableOperations operations = put.base() == null
-                        ? stageTable(put.name(), put.updated())
-                        : findOperations(put.name()).orElseThrow(() -> new NoSuchTableException("%s", put.name()));
-                yield () -> operations.commit(put.base(), put.updated());
+                BaseTransaction staged = stageTable(put.name(), put.updated());
+                yield () -> staged.underlyingOps()
+                        .commit(
+                                null,
+                                replaceUuid(
+                                        put.updated(), staged.currentMetadata().uuid()));
             }
             case Update.Move _ -> throw new IllegalArgumentException("A move takes several requests");
             case Update.PutView put
@@ -271,7 +299,19 @@ public final class RestMetastore implements Metastore {
         };
     }
 
-    private TableOperations stageTable(QualifiedName name, TableMetadata table) {
+    /** The server assigns a new table's UUID, so Bobbin's properties that name the table get that one. */
+    private static TableMetadata replaceUuid(TableMetadata table, String assignedUuid) {
+        Map<String, String> properties = Maps.filterEntries(
+                table.properties(),
+                property -> property.getKey().startsWith("bobbin.")
+                        && property.getValue().contains(table.uuid()));
+        return TableMetadata.buildFrom(table)
+                .setProperties(Map.copyOf(
+                        Maps.transformValues(properties, value -> value.replace(table.uuid(), assignedUuid))))
+                .build();
+    }
+
+    private BaseTransaction stageTable(QualifiedName name, TableMetadata table) {
         BaseTransaction staged = (BaseTransaction) client.buildTable(context, toIdentifier(name), table.schema())
                 .withPartitionSpec(table.spec())
                 .withSortOrder(table.sortOrder())
@@ -285,7 +325,7 @@ public final class RestMetastore implements Metastore {
                     StandardErrorCode.NOT_SUPPORTED,
                     "The REST catalog assigned table %s other field IDs than those in its data files".formatted(name));
         }
-        return staged.underlyingOps();
+        return staged;
     }
 
     @Override

@@ -11,7 +11,9 @@ public interface Swap {
         /** The update's base is no longer current, or the ledger has its key. A repeated request that had succeeded gets this too. */
         CONFLICT,
         /** The table, view or schema does not exist. */
-        NOT_FOUND
+        NOT_FOUND,
+        /** The responses do not show whether the update took effect. */
+        UNKNOWN
     }
 
     /** The catalog did not process the request, for example because of its credentials. */

@@ -1,6 +1,5 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
-import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.ParallelLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,7 +11,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -62,27 +60,6 @@ public record TableFiles(
         }
     }
 
-    public boolean areAllOwned() {
-        return getLevels().stream().flatMap(Collection::stream).allMatch(IcebergLocations.createOwnershipTest(table));
-    }
-
-    /** Deletes each file before the one that refers to it, so that a repeated call finds what is left. */
-    public void deleteOwned(FileStorage storage) {
-        Predicate<String> isOwned = IcebergLocations.createOwnershipTest(table);
-        getLevels()
-                .forEach(level ->
-                        storage.deleteFiles(level.stream().filter(isOwned).toList()));
-    }
-
-    /** Like {@link #deleteOwned}, but it keeps the metadata files and {@code keptLocations}, which are normalized. */
-    public void deleteSnapshotFiles(FileStorage storage, Set<String> keptLocations) {
-        Predicate<String> isGarbage = IcebergLocations.createOwnershipTest(table)
-                .and(location -> !keptLocations.contains(IcebergLocations.normalize(location)));
-        Stream.of(contentFiles, manifests, snapshotFiles)
-                .forEach(level ->
-                        storage.deleteFiles(level.stream().filter(isGarbage).toList()));
-    }
-
     public Set<String> getNormalizedLocations() {
         return getLevels().stream()
                 .flatMap(Collection::stream)
@@ -91,7 +68,7 @@ public record TableFiles(
     }
 
     /** Returns all files, from the data files to the current metadata file. */
-    private List<Collection<String>> getLevels() {
+    public List<Collection<String>> getLevels() {
         return List.of(
                 contentFiles,
                 manifests,

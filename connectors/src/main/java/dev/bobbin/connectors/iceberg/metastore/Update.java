@@ -21,10 +21,10 @@ public sealed interface Update {
      *
      * @param uuid null only for a table of format version 1 that has none
      * @param newName null to drop it
-     * @param deletesFiles false if another table has the files of the dropped one
+     * @param requiresBase whether a REST catalog must still have the metadata file of {@code base}, and not only its UUID
      */
     record Move(
-            Pointer base, @Nullable String uuid, @Nullable QualifiedName newName, boolean deletesFiles)
+            Pointer base, @Nullable String uuid, @Nullable QualifiedName newName, boolean requiresBase)
             implements Update {}
 
     record PutView(QualifiedName name, @Nullable ViewMetadata base, ViewDefinition view) implements Update {}

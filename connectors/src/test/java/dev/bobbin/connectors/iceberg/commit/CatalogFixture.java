@@ -1,13 +1,17 @@
 package dev.bobbin.connectors.iceberg.commit;
 
+import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.bobbin.connectors.TableDefinition;
+import dev.bobbin.connectors.View;
 import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitFence;
 import dev.bobbin.connectors.write.SaveMode;
@@ -28,6 +32,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.assertj.core.api.ThrowableAssert;
@@ -86,13 +91,31 @@ abstract class CatalogFixture {
     }
 
     void changeAsOtherEngine(Consumer<Table> change) {
+        useCatalogAsOtherEngine(other -> change.accept(other.loadTable(TableIdentifier.of("s", "t"))));
+    }
+
+    void useCatalogAsOtherEngine(Consumer<JdbcCatalog> change) {
         assumeTrue(!type.equals("iceberg"), "Other engines cannot attach a directory catalog");
         try (JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, false)) {
             other.initialize(
                     server == null ? "lake" : "backend",
                     Map.of("uri", "jdbc:sqlite:" + root.resolve("catalog.db"), "warehouse", warehouse.toString()));
-            change.accept(other.loadTable(TableIdentifier.of("s", "t")));
+            change.accept(other);
         }
+    }
+
+    TableMetadata getMetadata(String table) {
+        return IcebergSnapshot.find(first.getTable(table)).orElseThrow().getMetadata();
+    }
+
+    Write prepareView(String name, String sql, SaveMode mode) {
+        return Write.of(first.catalog()
+                .beginCreateView(
+                        createKey(), "s", name, new View(sql, COLUMNS, null, null, null, null, Map.of()), mode));
+    }
+
+    Write prepareFullExpiry(String table) {
+        return Write.of(second.catalog().beginExpireSnapshots(createKey(), "s", table, Long.MAX_VALUE, 1));
     }
 
     /** Rows alternate between two regions, and each day has two rows. */

@@ -197,12 +197,7 @@ class IcebergCommitTest extends CatalogFixture {
         Write insert = first.prepareInsert("t", createRows(4, 5));
         first.commit(insert, LEADER);
         second.execute(second.prepareRename("t", "u"));
-        if (server == null) {
-            assertThat(second.execute(insert)).isEqualTo(1);
-        } else {
-            assertThatThrownBy(() -> second.execute(insert))
-                    .hasMessageContaining("no longer shows whether an earlier commit");
-        }
+        assertThat(second.execute(insert)).isEqualTo(1);
         // The call that follows COMMIT_OUTCOME_UNKNOWN.
         second.catalog().cleanUp(insert.handle(), insert.files(), false);
         assertRows("u", 0, 5);
@@ -215,6 +210,9 @@ class IcebergCommitTest extends CatalogFixture {
         Write deletion = first.prepareDelete(
                 "t", compare(Operators.LESS_THAN, 2, TIMESTAMP, Value.of(START_MICROS + MICROS_PER_DAY)));
         server.failNextResponse(status);
+        if (status != 409) {
+            assertThatThrownBy(() -> first.commit(deletion, LEADER)).hasMessageContaining("failed to commit");
+        }
         assertThat(first.execute(deletion)).isEqualTo(2);
         assertRows("t", 2, 4);
     }
@@ -440,7 +438,12 @@ class IcebergCommitTest extends CatalogFixture {
             }
             second.execute(second.prepareCreate("t", DEFINITION, SaveMode.FAIL, createRows(8, 9)));
         });
-        first.commit(late, LEADER);
+        if (drops) {
+            first.commit(late, LEADER);
+        } else {
+            // The renamed table is gone, so nothing shows whether the rename took effect.
+            assertThatThrownBy(() -> first.commit(late, LEADER)).hasMessageContaining("no longer shows");
+        }
 
         assertThat(first.catalog().listTables("s")).containsExactly("t");
         assertRows("t", 8, 9);
@@ -466,7 +469,7 @@ class IcebergCommitTest extends CatalogFixture {
         first.commit(creation, LEADER);
         second.execute(drops ? second.prepareDrop("u") : second.prepareRename("u", "v"));
 
-        if (server == null) {
+        if (server == null || !drops) {
             assertThat(second.execute(creation)).isEqualTo(1);
         } else {
             assertThatThrownBy(() -> second.execute(creation)).hasMessageContaining("no longer shows");

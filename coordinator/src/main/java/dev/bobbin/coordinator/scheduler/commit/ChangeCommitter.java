@@ -36,6 +36,9 @@ public final class ChangeCommitter {
     /** Before any permit, a failure that is not retryable ends the query once this many calls have failed. */
     private static final int MAX_UNPERMITTED_CALL_COUNT = 10;
 
+    /** A new leader looks for the outcome at least this long, even if the timeout has passed without a leader. */
+    private static final long MIN_RESUMED_COMMIT_MILLIS = 60_000;
+
     private static final class Commit {
         final Query query;
         /** Fails when this leader can grant no more permits, so that no thread waits for one. */
@@ -76,13 +79,22 @@ public final class ChangeCommitter {
             Commit commit = new Commit(query);
             commits.put(query.getId(), commit);
             QueryId queryId = query.getId();
-            context.schedule(queryId, context.getSettings().commitTimeoutMillis(), () -> onTimeout(queryId));
+            context.schedule(queryId, getRemainingMillis(query), () -> onTimeout(queryId));
             callCatalog(commit);
         }
     }
 
     public void stop() {
         commits.values().forEach(commit -> commit.revocation.completeExceptionally(new NotLeaderException(null)));
+    }
+
+    /** The timeout counts from the preparation under any leader. */
+    private long getRemainingMillis(Query query) {
+        long timeoutMillis = context.getSettings().commitTimeoutMillis();
+        return Math.clamp(
+                getChange(query).preparedEpochMillis() + timeoutMillis - context.getEpochMillis(),
+                Math.min(MIN_RESUMED_COMMIT_MILLIS, timeoutMillis),
+                timeoutMillis);
     }
 
     private void callCatalog(Commit commit) {

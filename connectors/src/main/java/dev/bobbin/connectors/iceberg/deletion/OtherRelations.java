@@ -1,0 +1,158 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
+import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
+import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.view.ViewMetadataParser;
+import org.jspecify.annotations.Nullable;
+
+/** The other tables and views that may have files in a table's directories, or refer to its files. */
+final class OtherRelations {
+    /** Another table or view may use the files, and its metadata cannot be read. */
+    static final class UnreadableException extends RuntimeException {
+        UnreadableException(Object relation, @Nullable RuntimeException cause) {
+            super(
+                    "%s may use them, and its metadata cannot be read%s"
+                            .formatted(relation, cause == null ? "" : ": " + cause.getMessage()),
+                    cause);
+        }
+    }
+
+    private final RealLocations realLocations = new RealLocations();
+    private final FileIO io;
+    private final TableMetadata table;
+    private final List<RelationSummary> neighbors = new ArrayList<>();
+    private final List<RelationSummary> importers = new ArrayList<>();
+    private final Map<String, String> foreignUuids;
+
+    /**
+     * @param relations those of the catalog, without the table's own entry
+     * @param foreignUuids by location, of the metadata files of other tables and views in the table's metadata directory
+     */
+    OtherRelations(FileIO io, TableMetadata table, List<RelationSummary> relations, Map<String, String> foreignUuids) {
+        this.io = io;
+        this.table = table;
+        this.foreignUuids = foreignUuids;
+        Set<String> uuids = new HashSet<>(foreignUuids.values());
+        Set<String> directories = IcebergLocations.getFileDirectories(table);
+        for (RelationSummary relation : relations) {
+            if (hasSameUuid(relation) || uuids.contains(relation.uuid()) || overlaps(relation, directories)) {
+                neighbors.add(relation);
+            } else if (relation.mayImportFiles()) {
+                importers.add(relation);
+            }
+        }
+    }
+
+    /** Returns whether the catalog has the table itself under another name. */
+    boolean includesSameTable() {
+        return neighbors.stream().anyMatch(this::hasSameUuid);
+    }
+
+    boolean sharesDirectories() {
+        return !neighbors.isEmpty() || !foreignUuids.isEmpty();
+    }
+
+    /**
+     * Returns those of {@code locations} that another table or view refers to.
+     *
+     * @throws UnreadableException if that is unknown
+     */
+    Set<String> selectUsed(Collection<String> locations) {
+        Set<String> used = new HashSet<>();
+        if (locations.isEmpty() || (!sharesDirectories() && importers.isEmpty())) {
+            return used;
+        }
+        ListMultimap<String, String> candidates = Multimaps.index(locations, realLocations::resolveFile);
+        Consumer<String> markUsed = location -> used.addAll(candidates.get(realLocations.resolveFile(location)));
+        foreignUuids.keySet().forEach(markUsed);
+        neighbors.forEach(neighbor -> forEachFile(neighbor, markUsed));
+        for (RelationSummary importer : importers) {
+            // A damaged table in other directories does not block every deletion in the catalog.
+            Optional.ofNullable(importer.metadataLocation())
+                    .flatMap(location -> MetadataFiles.findMetadata(io, location))
+                    .flatMap(metadata -> MetadataFiles.readIfValid(() -> TableFiles.list(metadata, io, true)))
+                    .ifPresent(files -> files.getLevels().forEach(level -> level.forEach(markUsed)));
+        }
+        Set<String> unlisted = new TreeSet<>(foreignUuids.values());
+        neighbors.stream().map(RelationSummary::uuid).filter(Objects::nonNull).forEach(unlisted::remove);
+        unlisted.forEach(uuid -> forEachFileOfUnlisted(uuid, markUsed));
+        return used;
+    }
+
+    /** A missing manifest counts as unreadable, since a newer version of the table may have taken over its files. */
+    private void forEachFile(RelationSummary relation, Consumer<String> consumer) {
+        String location = relation.metadataLocation();
+        if (!relation.isReadable() || location == null) {
+            throw new UnreadableException(relation.name(), null);
+        }
+        consumer.accept(location);
+        if (relation.kind() == Kind.TABLE) {
+            try {
+                TableFiles.list(MetadataFiles.readMetadata(io, location), io, false)
+                        .getLevels()
+                        .forEach(level -> level.forEach(consumer));
+            } catch (RuntimeException e) {
+                throw new UnreadableException(relation.name(), e);
+            }
+        }
+    }
+
+    /** A table that this catalog does not list may be in another one, and any of its last versions may be current there. */
+    private void forEachFileOfUnlisted(String uuid, Consumer<String> consumer) {
+        Set<String> visitedNames = new HashSet<>();
+        List<String> locations =
+                List.copyOf(Maps.filterValues(foreignUuids, uuid::equals).keySet());
+        for (String location : locations.reversed()) {
+            if (!visitedNames.contains(IcebergLocations.getFileName(location))) {
+                MetadataFiles.findMetadata(io, location).ifPresent(version -> {
+                    MetadataDirectory.getHistory(version)
+                            .forEach(file -> visitedNames.add(IcebergLocations.getFileName(file)));
+                    MetadataFiles.readIfValid(() -> TableFiles.list(version, io, true))
+                            .orElseThrow(() -> new UnreadableException("the table of " + location, null))
+                            .getLevels()
+                            .forEach(level -> level.forEach(consumer));
+                });
+            }
+        }
+        String last = locations.getLast();
+        if (visitedNames.isEmpty()
+                && MetadataFiles.readIfValid(() -> ViewMetadataParser.read(io, last))
+                        .isEmpty()
+                && io.newInputFile(last).exists()) {
+            throw new UnreadableException("the table of " + last, null);
+        }
+    }
+
+    private boolean hasSameUuid(RelationSummary relation) {
+        return relation.isReadable() && Objects.equals(relation.uuid(), table.uuid());
+    }
+
+    /** A REST catalog does not reveal the location of a table that it cannot load, and may derive it from the name. */
+    private boolean overlaps(RelationSummary relation, Set<String> directories) {
+        if (relation.directories().isEmpty()) {
+            return IcebergLocations.normalize(table.location())
+                    .endsWith("/" + relation.name().name());
+        }
+        return relation.directories().stream()
+                .anyMatch(other -> directories.stream().anyMatch(own -> realLocations.overlaps(own, other)));
+    }
+}

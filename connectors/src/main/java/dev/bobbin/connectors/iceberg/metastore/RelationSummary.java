@@ -1,0 +1,63 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The identity of a table or view in a catalog, and where it may have files.
+ *
+ * @param isReadable false if its metadata could not be loaded; {@code directories} is then incomplete
+ * @param mayImportFiles whether it may refer to files outside {@code directories}
+ * @param viewKey the idempotency key of the change that wrote a view's current version
+ */
+public record RelationSummary(
+        QualifiedName name,
+        Kind kind,
+        boolean isReadable,
+        @Nullable String uuid,
+        @Nullable String metadataLocation,
+        Set<String> directories,
+        boolean mayImportFiles,
+        @Nullable String viewKey) {
+    /** Imported files lack field IDs, so an import sets a name mapping. A clone of another table disables {@code gc.enabled}. */
+    static RelationSummary ofTable(QualifiedName name, TableMetadata table) {
+        Set<String> directories = new HashSet<>(IcebergLocations.getFileDirectories(table));
+        table.previousFiles().forEach(entry -> directories.add(IcebergLocations.getParent(entry.file())));
+        return new RelationSummary(
+                name,
+                Kind.TABLE,
+                true,
+                table.uuid(),
+                table.metadataFileLocation(),
+                directories,
+                table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
+                        || !IcebergLocations.allowsDeletion(table),
+                null);
+    }
+
+    static RelationSummary ofView(QualifiedName name, ViewMetadata view) {
+        return new RelationSummary(
+                name,
+                Kind.VIEW,
+                true,
+                view.uuid(),
+                view.metadataFileLocation(),
+                getParentDirectories(view.metadataFileLocation()),
+                false,
+                view.properties().get(Metastore.KEY_PROPERTY));
+    }
+
+    static RelationSummary ofUnreadable(QualifiedName name, Kind kind, @Nullable String metadataLocation) {
+        return new RelationSummary(
+                name, kind, false, null, metadataLocation, getParentDirectories(metadataLocation), false, null);
+    }
+
+    private static Set<String> getParentDirectories(@Nullable String location) {
+        return location == null ? Set.of() : Set.of(IcebergLocations.getParent(location));
+    }
+}

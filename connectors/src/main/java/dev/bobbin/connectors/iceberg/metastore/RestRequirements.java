@@ -1,0 +1,71 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import com.google.common.reflect.AbstractInvocationHandler;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.rest.RESTClient;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds requirements to the commit requests of a REST client. The library requires only what its updates depend on, which for
+ * properties and removed snapshots is nothing but the table's UUID.
+ */
+final class RestRequirements extends AbstractInvocationHandler {
+    private static final ScopedValue<TableMetadata> BASE = ScopedValue.newInstance();
+
+    private final RESTClient client;
+
+    private RestRequirements(RESTClient client) {
+        this.client = client;
+    }
+
+    static RESTClient wrapClient(RESTClient client) {
+        return Reflection.newProxy(RESTClient.class, new RestRequirements(client));
+    }
+
+    /** @param operations from a catalog whose client is {@linkplain #wrapClient wrapped} */
+    static void commitUpdate(TableOperations operations, TableMetadata base, TableMetadata updated) {
+        ScopedValue.where(BASE, base).run(() -> operations.commit(base, updated));
+    }
+
+    @Override
+    protected @Nullable Object handleInvocation(Object proxy, Method method, @Nullable Object[] arguments)
+            throws Throwable {
+        for (int index = 0; index < arguments.length; index++) {
+            if (arguments[index] instanceof UpdateTableRequest request && BASE.isBound()) {
+                arguments[index] = addRequirements(request, BASE.get());
+            }
+        }
+        try {
+            Object result = method.invoke(client, arguments);
+            return result instanceof RESTClient session ? wrapClient(session) : result;
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
+        }
+    }
+
+    /**
+     * The last column ID never decreases, so raising it fails every request that is still in flight. The server drops the
+     * references to a removed snapshot, so a removal requires that none has moved.
+     */
+    private static UpdateTableRequest addRequirements(UpdateTableRequest request, TableMetadata base) {
+        List<UpdateRequirement> requirements = new ArrayList<>(request.requirements());
+        if (requirements.stream().noneMatch(UpdateRequirement.AssertLastAssignedFieldId.class::isInstance)) {
+            requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()));
+        }
+        if (request.updates().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)) {
+            base.refs()
+                    .forEach((name, reference) ->
+                            requirements.add(new UpdateRequirement.AssertRefSnapshotID(name, reference.snapshotId())));
+        }
+        return new UpdateTableRequest(requirements, request.updates());
+    }
+}

@@ -1,0 +1,298 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
+import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.bobbin.connectors.TableDefinition;
+import dev.bobbin.connectors.TestPredicates;
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.change.CommitMarkers;
+import dev.bobbin.connectors.write.CommitResult;
+import dev.bobbin.connectors.write.SaveMode;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Operators;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement deletes all files that are its table's alone, and no others. */
+@ParameterizedClass
+@ValueSource(strings = {"iceberg", "iceberg-jdbc", "iceberg-rest"})
+class FileOwnershipTest extends CatalogFixture {
+    private static final TableIdentifier COPY = TableIdentifier.of("s", "copy");
+
+    FileOwnershipTest(String type) {
+        super(type);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void dropKeepsTheOtherTableInItsDirectory(boolean dropsOriginal) throws IOException {
+        createCopyInSameDirectory(Map.of());
+
+        first.execute(first.prepareDrop(dropsOriginal ? "t" : "copy"));
+
+        assertRows(dropsOriginal ? "copy" : "t", dropsOriginal ? 4 : 0, dropsOriginal ? 8 : 4);
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+        first.execute(first.prepareDrop(dropsOriginal ? "copy" : "t"));
+        assertThat(Lakehouse.listFiles(warehouse, "")).allMatch(file -> CommitMarkers.isMarker(file.toString()));
+    }
+
+    @Test
+    void dropAndExpiryKeepATableThatIsRegisteredUnderASecondName() {
+        useCatalogAsOtherEngine(
+                other -> other.registerTable(COPY, getMetadata("t").metadataFileLocation()));
+        first.execute(first.prepareDelete("t", Expression.TRUE));
+
+        expireSnapshots("t");
+        first.execute(first.prepareDrop("t"));
+
+        assertRows("copy", 0, 4);
+    }
+
+    @Test
+    void repeatedCleanUpKeepsADroppedTableThatWasRegisteredAgain() {
+        assumeTrue(server == null, "The drop of a REST table deletes its files at once");
+        String location = getMetadata("t").metadataFileLocation();
+        Write drop = first.prepareDrop("t");
+        first.commit(drop, LEADER);
+        useCatalogAsOtherEngine(other -> other.registerTable(COPY, location));
+
+        second.catalog().cleanUp(drop.handle(), List.of(), true);
+
+        assertRows("copy", 0, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void expiryAndDropKeepImportedFiles(boolean deletesFromImporter) {
+        useCatalogAsOtherEngine(other -> {
+            Table source = other.loadTable(TableIdentifier.of("s", "t"));
+            Table importer = other.createTable(
+                    COPY,
+                    source.schema(),
+                    source.spec(),
+                    Map.of(
+                            TableProperties.DEFAULT_NAME_MAPPING,
+                            NameMappingParser.toJson(MappingUtil.create(source.schema()))));
+            AppendFiles append = importer.newAppend();
+            source.newScan().planFiles().forEach(task -> append.appendFile(task.file()));
+            append.commit();
+        });
+        String emptied = deletesFromImporter ? "copy" : "t";
+        first.execute(first.prepareDelete(emptied, Expression.TRUE));
+
+        expireSnapshots(emptied);
+        first.execute(first.prepareDrop(emptied));
+
+        assertRows(deletesFromImporter ? "t" : "copy", 0, 4);
+    }
+
+    @Test
+    void orphanRemovalKeepsATableWhoseMetadataIsElsewhere() throws IOException {
+        createCopyInSameDirectory(Map.of(
+                TableProperties.WRITE_METADATA_LOCATION,
+                root.resolve("metadata").toString()));
+        Path orphan = Files.createFile(Path.of(getMetadata("t").location(), "data", "orphan.parquet"));
+
+        assertThat(removeOldOrphans("t")).isEmpty();
+
+        assertThat(orphan).doesNotExist();
+        assertRows("copy", 4, 8);
+    }
+
+    @Test
+    void orphanRemovalKeepsTheViewThatTookTheTablesName() throws IOException {
+        first.execute(first.prepareRename("t", "u"));
+        first.execute(prepareView("t", "TABLE u", SaveMode.FAIL));
+
+        assertThat(removeOldOrphans("u")).isEmpty();
+
+        assertThat(second.catalog().findView("s", "t")).isPresent();
+    }
+
+    @Test
+    void orphanRemovalKeepsAllFilesBesideMetadataOfALaterFormatVersion() throws IOException {
+        Path directory = Path.of(getMetadata("t").location());
+        Path metadata = Files.writeString(
+                directory.resolve("metadata/00000-a.metadata.json"),
+                "{\"format-version\":99,\"table-uuid\":\"" + UUID.randomUUID() + "\"}");
+        Path data = Files.createFile(directory.resolve("data/a.parquet"));
+
+        removeOldOrphans("t");
+
+        assertThat(List.of(metadata, data)).allMatch(Files::exists);
+    }
+
+    @Test
+    void expiryAndDropReachAnEarlierDataPath() throws IOException {
+        Path earlier = Files.createDirectory(root.resolve("earlier"));
+        setDataPath(earlier);
+        first.execute(first.prepareInsert("t", createRows(4, 6)));
+        first.execute(first.prepareInsert("t", createRows(6, 7)));
+        expireSnapshots("t");
+        setDataPath(Files.createDirectory(root.resolve("later")));
+        first.execute(first.prepareDelete(
+                "t", TestPredicates.compare(Operators.LESS_THAN, 0, SimpleType.BIGINT, Value.of(6))));
+
+        assertThat(expireSnapshots("t")).isEmpty();
+        assertThat(Lakehouse.listFiles(root, ".parquet")).hasSize(1);
+        first.execute(first.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(root, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void expiryDeletesItsFilesAfterARename() throws IOException {
+        first.execute(first.prepareDelete("t", Expression.TRUE));
+        Write expiry = prepareFullExpiry("t");
+        if (server == null) {
+            // The deletion fails once, so it is repeated after the rename.
+            Path file = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
+            Files.delete(file);
+            Path child = Files.createFile(Files.createDirectory(file).resolve("child"));
+            assertThatThrownBy(() -> first.commit(expiry, LEADER)).hasMessageContaining("Failed to remove");
+            Files.delete(child);
+            first.execute(first.prepareRename("t", "u"));
+            Files.delete(file);
+            Files.createFile(file);
+        } else {
+            server.repeatNextChange(() -> second.execute(second.prepareRename("t", "u")));
+        }
+
+        first.execute(expiry);
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void dropFollowsALinkedDirectoryAndKeepsUnrelatedFilesThere() throws IOException {
+        Path directory = Path.of(getMetadata("t").location());
+        Path target = Files.move(directory, root.resolve("second-disk"));
+        Files.createSymbolicLink(directory, target);
+        Path unrelated = Files.createFile(target.resolve("unrelated.txt"));
+
+        first.execute(first.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(target, ""))
+                .filteredOn(file -> !CommitMarkers.isMarker(file.toString()))
+                .containsExactly(unrelated);
+    }
+
+    @Test
+    void dropDeletesMetadataFilesThatHaveLeftTheLogAndCommitsAfterItsStart() throws IOException {
+        changeAsOtherEngine(table -> table.updateProperties()
+                .set(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1")
+                .remove("bobbin.owned-location")
+                .commit());
+        Write drop = first.prepareDrop("t");
+        for (int id = 4; id < 8; id++) {
+            first.execute(first.prepareInsert("t", createRows(id, id + 1)));
+        }
+
+        first.execute(drop);
+
+        assertThat(Lakehouse.listFiles(warehouse, "")).allMatch(file -> CommitMarkers.isMarker(file.toString()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void cleanUpKeepsACommitWhoseLedgerRowWasDeleted(boolean expires) throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"), "Only the rows of bobbin_commits may be deleted");
+        List<Write> writes = List.of(
+                first.prepareInsert("t", createRows(4, 5)),
+                first.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        writes.forEach(write -> first.commit(write, LEADER));
+        first.execute(first.prepareInsert("t", createRows(5, 6)));
+        if (expires) {
+            expireSnapshots("t");
+        }
+        first.execute(first.prepareRename("t", "renamed_t"));
+        first.execute(first.prepareRename("u", "renamed_u"));
+        try (Connection connection = DriverManager.getConnection(properties.get("uri"));
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("DELETE FROM bobbin_commits");
+        }
+
+        writes.forEach(write -> second.catalog().cleanUp(write.handle(), write.files(), false));
+
+        assertRows("renamed_t", 0, 6);
+        assertRows("renamed_u", 0, 1);
+    }
+
+    @Test
+    void cleanUpDeletesThePositionDeletesThatBecameAVector() throws IOException {
+        createTwoFiles(3);
+
+        first.execute(first.prepareRowDelete("u", Expression.TRUE, List.of(List.of(0))));
+
+        assertThat(Lakehouse.listFiles(Path.of(getMetadata("u").location()), ".parquet"))
+                .hasSize(2);
+        assertRows("u", 1, 6);
+    }
+
+    /** Creates the table {@code u} with three rows in each of two regions. */
+    private void createTwoFiles(int formatVersion) {
+        first.execute(first.prepareCreate(
+                "u",
+                new TableDefinition(DEFINITION.columns(), null, List.of("region"), List.of(), formatVersion, null),
+                SaveMode.FAIL,
+                createRows(0, 6)));
+    }
+
+    /** Creates the table {@code copy} with the location and the properties of {@code t}, and four other rows. */
+    private void createCopyInSameDirectory(Map<String, String> addedProperties) {
+        TableMetadata source = getMetadata("t");
+        useCatalogAsOtherEngine(other -> other.buildTable(COPY, source.schema())
+                .withPartitionSpec(source.spec())
+                .withLocation(source.location())
+                .withProperties(source.properties())
+                .withProperties(addedProperties)
+                .create());
+        first.execute(first.prepareInsert("copy", createRows(4, 8)));
+    }
+
+    private void setDataPath(Path directory) {
+        changeAsOtherEngine(table -> table.updateProperties()
+                .set(TableProperties.WRITE_DATA_LOCATION, directory.toString())
+                .commit());
+    }
+
+    /** Returns the warnings, as does {@link #removeOldOrphans}. */
+    private List<String> expireSnapshots(String table) {
+        return ((CommitResult.Committed) first.commit(prepareFullExpiry(table), LEADER)).warnings();
+    }
+
+    private List<String> removeOldOrphans(String table) throws IOException {
+        for (Path file : Lakehouse.listFiles(warehouse, "")) {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(200))));
+        }
+        Write removal = Write.of(first.catalog().beginRemoveOrphanFiles(createKey(), "s", table, Duration.ofDays(7)));
+        return ((CommitResult.Committed) first.commit(removal, LEADER)).warnings();
+    }
+}
