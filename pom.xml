@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
 
   <modules>
+    <module>test-support</module>
     <module>core</module>
     <module>plan</module>
     <module>rpc</module>
@@ -295,6 +296,23 @@
   </build>
 
   <profiles>
+    <!-- Every module with tests depends on test-support, which therefore has its own tests in the module testing. -->
+    <profile>
+      <id>test-support</id>
+      <activation>
+        <file>
+          <exists>${basedir}/src/test/java</exists>
+        </file>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.bobbin</groupId>
+          <artifactId>bobbin-test-support</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <!-- Spotless and Error Prone on all code, NullAway on the source. -Dquick skips them. -->
     <profile>
       <id>lint</id>

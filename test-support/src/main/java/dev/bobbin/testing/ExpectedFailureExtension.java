@@ -1,6 +1,7 @@
 package dev.bobbin.testing;
 
 import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
@@ -9,19 +10,19 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 final class ExpectedFailureExtension implements InvocationInterceptor {
     @Override
     public void interceptTestMethod(
-            Invocation<Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context)
+            Invocation<@Nullable Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context)
             throws Throwable {
         expectFailure(invocation, method.getExecutable().getAnnotation(ExpectedFailure.class));
     }
 
     @Override
     public void interceptTestTemplateMethod(
-            Invocation<Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context)
+            Invocation<@Nullable Void> invocation, ReflectiveInvocationContext<Method> method, ExtensionContext context)
             throws Throwable {
         interceptTestMethod(invocation, method, context);
     }
 
-    static void expectFailure(Invocation<Void> invocation, ExpectedFailure bug) throws Throwable {
+    static void expectFailure(Invocation<@Nullable Void> invocation, ExpectedFailure bug) throws Throwable {
         try {
             invocation.proceed();
         } catch (AssertionError expected) {
