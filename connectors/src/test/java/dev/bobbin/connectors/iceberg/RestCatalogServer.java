@@ -41,6 +41,7 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicReference<Runnable> beforeRepetition = new AtomicReference<>();
     private final AtomicBoolean holdsNextChange = new AtomicBoolean();
     private volatile HttpRequest heldRequest;
+    private final AtomicInteger misroutedCount = new AtomicInteger();
     private final AtomicInteger purgeCount = new AtomicInteger();
 
     public RestCatalogServer(Path database, Path warehouse) throws Exception {
@@ -97,6 +98,11 @@ public final class RestCatalogServer implements AutoCloseable {
         }
     }
 
+    /** Makes the server answer the next {@code count} requests with status 404, as does a load balancer without a route. */
+    public void misrouteRequests(int count) {
+        misroutedCount.set(count);
+    }
+
     public int getPurgeCount() {
         return purgeCount.get();
     }
@@ -128,6 +134,12 @@ public final class RestCatalogServer implements AutoCloseable {
             if (!authorization.equals("Bearer " + TOKEN)) {
                 response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);
                 response.getWriter().print("Invalid credentials: " + authorization);
+                return;
+            }
+            int remainingCount = misroutedCount.getAndDecrement();
+            if (remainingCount > 0) {
+                response.setStatus(HttpServletResponse.SC_NOT_FOUND);
+                response.getWriter().print(remainingCount % 2 == 0 ? "no route" : "");
                 return;
             }
             if (!Set.of("GET", "HEAD").contains(request.getMethod())) {

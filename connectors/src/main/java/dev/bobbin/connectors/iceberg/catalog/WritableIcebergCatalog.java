@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.bobbin.connectors.StoredTable;
 import dev.bobbin.connectors.Table;
 import dev.bobbin.connectors.TableDefinition;
@@ -61,19 +63,24 @@ import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Adds statements that change an Iceberg catalog to the queries that read it. */
 public final class WritableIcebergCatalog extends IcebergCatalog implements WritableCatalog {
+    private static final Logger LOG = LoggerFactory.getLogger(WritableIcebergCatalog.class);
+
     private final WriteVisibility visibility;
 
     /** @param root the catalog's configured location, if it has one */
@@ -312,15 +319,29 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     }
 
     private MoveRelation planDrop(String key, QualifiedName name, TableMetadata table) {
-        if (metastore.get().hasLedger() && IcebergLocations.allowsDeletion(table)) {
-            checkCanDelete(key, table);
-        }
         return new MoveRelation(
                 Kind.TABLE,
                 name,
                 table.uuid(),
                 null,
-                TableDefinitions.findOwnedDirectory(table).orElse(null));
+                TableDefinitions.findOwnedDirectory(table).orElse(null),
+                deletesFiles(key, table) ? table.metadataFileLocation() : null);
+    }
+
+    /** A REST catalog can drop a table whose storage Bobbin does not support. */
+    private boolean deletesFiles(String key, TableMetadata table) {
+        if (!IcebergLocations.allowsDeletion(table)) {
+            return false;
+        }
+        try {
+            checkCanDelete(key, table);
+            return true;
+        } catch (BobbinException e) {
+            if (metastore.get().hasLedger() || !e.getFailure().hasCode(StandardErrorCode.NOT_SUPPORTED)) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     private static MoveRelation planDrop(QualifiedName name, ViewMetadata view) {
@@ -329,7 +350,8 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 name,
                 view.uuid(),
                 null,
-                IcebergViews.findOwnedDirectory(view).orElse(null));
+                IcebergViews.findOwnedDirectory(view).orElse(null),
+                null);
     }
 
     @Override
@@ -339,14 +361,22 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 key,
                 name,
                 new MoveRelation(
-                        Kind.TABLE, name, getMetadata(name).uuid(), new QualifiedName(newSchema, newTable), null));
+                        Kind.TABLE,
+                        name,
+                        getMetadata(name).uuid(),
+                        new QualifiedName(newSchema, newTable),
+                        null,
+                        null));
     }
 
     @Override
     public ChangeHandle beginCreateView(String key, String schema, String name, View view, SaveMode mode) {
         QualifiedName viewName = new QualifiedName(schema, name);
         calls.run("prepare view " + viewName, () -> metastore.get().checkViewsSupported());
-        return createHandle(key, viewName, new ViewChange.CreateView(viewName, view, mode));
+        String metadataLocation = findViewMetadata(viewName)
+                .map(ViewMetadata::metadataFileLocation)
+                .orElse(null);
+        return createHandle(key, viewName, new ViewChange.CreateView(viewName, metadataLocation, view, mode));
     }
 
     @Override
@@ -369,16 +399,16 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                         viewName,
                         getViewMetadata(viewName).uuid(),
                         new QualifiedName(newSchema, newName),
+                        null,
                         null));
     }
 
     @Override
     public ChangeHandle beginCommentView(String key, String schema, String name, TableAlteration.SetComment comment) {
         QualifiedName viewName = new QualifiedName(schema, name);
+        ViewMetadata view = getViewMetadata(viewName);
         return createHandle(
-                key,
-                viewName,
-                new ViewChange.CommentView(viewName, getViewMetadata(viewName).uuid(), comment));
+                key, viewName, new ViewChange.CommentView(viewName, view.metadataFileLocation(), view.uuid(), comment));
     }
 
     @Override
@@ -420,17 +450,35 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                                 : error.get());
             }
         }
-        List<ChangeOutcome> outcomes = new ArrayList<>();
-        payload.getSteps(change.idempotencyKey())
-                .forEach((key, step) ->
-                        outcomes.add(new Committer(connected, storage, reader, calls, key, step, payload.clientKey())
-                                .commit(decodeFiles(files), fence)));
-        ChangeOutcome outcome = outcomes.getLast();
+        Map<String, CatalogChange> steps = payload.getSteps(change.idempotencyKey());
+        Map<String, ChangeOutcome> outcomes = new HashMap<>();
+        steps.forEach((key, step) -> outcomes.put(
+                key,
+                new Committer(connected, storage, reader, calls, key, step, payload.clientKey())
+                        .commit(decodeFiles(files), fence)));
+        if (!connected.hasLedger()) {
+            steps.forEach((key, step) -> purgeEarly(connected, key, step, requireNonNull(outcomes.get(key))));
+        }
+        ChangeOutcome outcome = requireNonNull(outcomes.get(change.idempotencyKey()));
         if (outcome.rejection() != null) {
             return new CommitResult.Rejected(new BobbinException(outcome.rejection(), null));
         }
-        calls.run("delete the files of " + change, () -> payload.change().deleteFiles(connected, storage));
-        return new CommitResult.Committed(outcome.rowCount());
+        List<String> warnings = calls.call(
+                "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage));
+        return new CommitResult.Committed(outcome.rowCount(), warnings);
+    }
+
+    /** Without a ledger, the clean-up knows only the statement's outcome, and not that of each table of a schema. */
+    private void purgeEarly(Metastore connected, String key, CatalogChange step, ChangeOutcome outcome) {
+        if (step instanceof MoveRelation move && outcome.rejection() == null) {
+            try {
+                calls.run(
+                        "delete the files of " + move.name(),
+                        () -> new FileCleaner(connected, storage).purgeFiles(key, move, true));
+            } catch (BobbinException e) {
+                LOG.warn("Leaving the files of {} to the clean-up: {}", move.name(), e.getMessage());
+            }
+        }
     }
 
     /** A drop also deletes the files of the table's running writes. */

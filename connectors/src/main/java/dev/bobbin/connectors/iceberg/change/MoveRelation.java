@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param newName null to drop it
  * @param ownedDirectory the location of a dropped table or view if Bobbin chose a unique name for it, and otherwise null
+ * @param metadataLocation the metadata file of a dropped table when the change began; null if its files stay
  */
 public record MoveRelation(
         Kind kind,
         QualifiedName name,
         @Nullable String uuid,
         @Nullable QualifiedName newName,
-        @Nullable String ownedDirectory)
+        @Nullable String ownedDirectory,
+        @Nullable String metadataLocation)
         implements CatalogChange {
     @Override
     public CommitDecision decideUpdate(CommitAttempt attempt) {

@@ -10,12 +10,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RewriteManifests;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.DeleteFileSet;
@@ -119,19 +119,10 @@ public record RewriteFiles(
             attempt.files().forEach(file -> rewrite.addFile(file.toDataFile(spec)));
             decision = staged.addSnapshot(rewrite, base, attempt.key(), attempt.getOutcome());
         }
-        // The manifest entry of a removed file has its column bounds and partition values, which may be those of erased
-        // rows.
-        if (staged.current().currentSnapshot().dataManifests(attempt.newFiles()).stream()
-                .anyMatch(ManifestFile::hasDeletedFiles)) {
-            decision = staged.addSnapshot(
-                    staged.getTable()
-                            .rewriteManifests()
-                            .clusterBy(DataFile::specId)
-                            .rewriteIf(ManifestFile::hasDeletedFiles),
-                    base,
-                    attempt.key(),
-                    attempt.getOutcome());
-        }
-        return decision;
+        Optional<RewriteManifests> manifests =
+                new RemovedEntries(staged.current(), attempt.newFiles()).prepareRewrite(staged.getTable());
+        return manifests.isPresent()
+                ? staged.addSnapshot(manifests.get(), base, attempt.key(), attempt.getOutcome())
+                : decision;
     }
 }

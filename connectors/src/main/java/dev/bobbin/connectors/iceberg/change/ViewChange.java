@@ -14,12 +14,15 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** The changes of views. */
 public final class ViewChange {
     private ViewChange() {}
 
-    public record CreateView(QualifiedName name, View view, SaveMode mode) implements CatalogChange {
+    /** @param metadataLocation the view's metadata file when the change began, or null if there was no view */
+    public record CreateView(QualifiedName name, @Nullable String metadataLocation, View view, SaveMode mode)
+            implements CatalogChange {
         @Override
         public CommitDecision decideUpdate(CommitAttempt attempt) {
             Metastore metastore = attempt.metastore();
@@ -42,7 +45,9 @@ public final class ViewChange {
         }
     }
 
-    public record CommentView(QualifiedName name, String uuid, TableAlteration.SetComment change)
+    /** @param metadataLocation the view's metadata file when the change began */
+    public record CommentView(
+            QualifiedName name, @Nullable String metadataLocation, String uuid, TableAlteration.SetComment change)
             implements CatalogChange {
         @Override
         public CommitDecision decideUpdate(CommitAttempt attempt) {

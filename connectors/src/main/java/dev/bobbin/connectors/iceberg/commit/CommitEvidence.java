@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** Infers the outcome of earlier commit attempts from the catalog's state, for a metastore without a ledger. */
 record CommitEvidence(Metastore metastore, FileStorage storage, String key, CatalogChange change) {
@@ -52,8 +54,8 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
                 TableIdentity table = tableChange.table();
                 yield findTableEffect(table.searchCatalog(metastore), List.of(table.lastCommitNumber() + 1));
             }
-            case ViewChange.CreateView _, ViewChange.CommentView _ ->
-                findTargetEffect().or(this::searchViews).orElse(Effect.Status.NOT_APPLIED);
+            case ViewChange.CreateView view -> findViewEffect(view.name(), view.metadataLocation());
+            case ViewChange.CommentView view -> findViewEffect(view.name(), view.metadataLocation());
         };
     }
 
@@ -141,6 +143,17 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
                                     relation -> relation.isReadable() && Objects.equals(relation.uuid(), move.uuid()));
             return isDropped ? new Effect.Applied(ChangeOutcome.ofDrop(null)) : Effect.Status.UNKNOWN;
         });
+    }
+
+    /** A view has only the key of its last change, so its absence is proof only if the view is as it was at the start. */
+    private Effect findViewEffect(QualifiedName name, @Nullable String startLocation) {
+        Optional<ViewMetadata> current = metastore.findView(name);
+        boolean isUnchanged = current.isEmpty()
+                ? startLocation == null
+                : startLocation != null && startLocation.equals(current.get().metadataFileLocation());
+        return findTargetEffect()
+                .or(this::searchViews)
+                .orElse(isUnchanged ? Effect.Status.NOT_APPLIED : Effect.Status.UNKNOWN);
     }
 
     private Optional<Effect> searchViews() {

@@ -8,11 +8,9 @@ import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CommitAttempt;
 import dev.bobbin.connectors.iceberg.change.CommitDecision;
 import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
-import dev.bobbin.connectors.iceberg.change.MoveRelation;
 import dev.bobbin.connectors.iceberg.change.TableChange;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
-import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Swap;
 import dev.bobbin.connectors.iceberg.metastore.Update;
@@ -157,11 +155,6 @@ public record Committer(
             calls.run(LOOK_UP_ACTION, getEvidence()::removeRepeatedCreation);
             if (change instanceof ExpireSnapshots expiry && outcome.rejection() == null) {
                 calls.run("restore references", () -> expiry.restoreReferences(metastore, storage, key));
-            }
-            if (change instanceof MoveRelation move && move.kind() == PointerStore.Kind.TABLE) {
-                calls.run(
-                        "delete the files of " + move.name(),
-                        () -> new FileCleaner(metastore, storage).purgeFiles(move, outcome));
             }
         }
         return Optional.of(outcome);

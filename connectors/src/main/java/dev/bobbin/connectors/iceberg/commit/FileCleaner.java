@@ -54,13 +54,20 @@ public record FileCleaner(Metastore metastore, FileStorage storage) {
                     key, snapshotChange, recorded.filter(outcome -> outcome.rejection() == null), keptFiles, committed);
         } else if (change instanceof MoveRelation move) {
             metastore.undoMove(key, move.kind(), move.name());
-            metastore.findOutcome(key).ifPresent(outcome -> purgeFiles(move, outcome));
+            purgeFiles(key, move, committed);
         }
     }
 
-    /** Deletes the files of the table or view that {@code move} has dropped, if any. */
-    void purgeFiles(MoveRelation move, ChangeOutcome outcome) {
-        String location = outcome.droppedMetadataLocation();
+    /**
+     * Deletes the files of the table or view that {@code move} has dropped, if any.
+     *
+     * @param committed whether the caller has proof of the drop
+     */
+    public void purgeFiles(String key, MoveRelation move, boolean committed) {
+        Optional<ChangeOutcome> recorded = metastore.findOutcome(key);
+        String location = recorded.isPresent()
+                ? recorded.get().droppedMetadataLocation()
+                : committed ? move.metadataLocation() : null;
         if (location != null && move.kind() == Kind.TABLE) {
             getGuard().purgeTable(location, move.ownedDirectory());
         } else if (location != null) {

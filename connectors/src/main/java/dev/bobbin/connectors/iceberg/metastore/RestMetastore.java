@@ -47,7 +47,7 @@ public final class RestMetastore implements Metastore {
     /** @param properties with the Iceberg library's property names */
     public RestMetastore(String name, Map<String, String> properties, FileIO files) {
         client = new RESTSessionCatalog(
-                settings -> RestRequirements.wrapClient(HTTPClient.builder(settings)
+                settings -> RestClientInterceptor.wrapClient(HTTPClient.builder(settings)
                         .uri(settings.get(CatalogProperties.URI))
                         .build()),
                 (_, _) -> files);
@@ -262,7 +262,7 @@ public final class RestMetastore implements Metastore {
             when put.base() != null -> {
                 TableOperations operations =
                         findOperations(put.name()).orElseThrow(() -> new NoSuchTableException("%s", put.name()));
-                yield () -> RestRequirements.commitUpdate(operations, requireNonNull(put.base()), put.updated());
+                yield () -> RestClientInterceptor.commitUpdate(operations, requireNonNull(put.base()), put.updated());
             }
             case Update.PutTable put -> {
                 BaseTransaction staged = stageTable(put.name(), put.updated());

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.bobbin.connectors.Scans;
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.TestPredicates;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
+import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitResult;
+import dev.bobbin.connectors.write.Compaction;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
@@ -70,7 +75,7 @@ class FileOwnershipTest extends CatalogFixture {
                 other -> other.registerTable(COPY, getMetadata("t").metadataFileLocation()));
         first.execute(first.prepareDelete("t", Expression.TRUE));
 
-        expireSnapshots("t");
+        assertThat(expireSnapshots("t")).singleElement().asString().contains("another table refers to them");
         first.execute(first.prepareDrop("t"));
 
         assertRows("copy", 0, 4);
@@ -108,7 +113,7 @@ class FileOwnershipTest extends CatalogFixture {
         String emptied = deletesFromImporter ? "copy" : "t";
         first.execute(first.prepareDelete(emptied, Expression.TRUE));
 
-        expireSnapshots(emptied);
+        assertThat(expireSnapshots(emptied)).singleElement().asString().startsWith("Kept 4 of the files");
         first.execute(first.prepareDrop(emptied));
 
         assertRows(deletesFromImporter ? "t" : "copy", 0, 4);
@@ -145,7 +150,7 @@ class FileOwnershipTest extends CatalogFixture {
                 "{\"format-version\":99,\"table-uuid\":\"" + UUID.randomUUID() + "\"}");
         Path data = Files.createFile(directory.resolve("data/a.parquet"));
 
-        removeOldOrphans("t");
+        assertThat(removeOldOrphans("t")).singleElement().asString().contains(metadata.toString());
 
         assertThat(List.of(metadata, data)).allMatch(Files::exists);
     }
@@ -254,6 +259,23 @@ class FileOwnershipTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(Path.of(getMetadata("u").location()), ".parquet"))
                 .hasSize(2);
         assertRows("u", 1, 6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void optimizeRemovesTheEntriesOfRemovedDeleteFiles(int formatVersion) {
+        createTwoFiles(formatVersion);
+        first.execute(first.prepareRowDelete("u", Expression.TRUE, List.of(List.of(0, 1))));
+        Expression inFirstRegion = TestPredicates.compare(Operators.EQUAL, 1, VarcharType.VARCHAR, Value.of("r0"));
+
+        Compaction compaction =
+                first.catalog().beginOptimize(createKey(), first.getTable("u"), inFirstRegion, Long.MAX_VALUE);
+        first.execute(first.writeRows(compaction.write(), Scans.readRows(first.catalog(), compaction.source())));
+
+        assertThat(getMetadata("u").currentSnapshot().deleteManifests(new StorageFileIo(new LocalStorage())))
+                .singleElement()
+                .matches(manifest -> !manifest.hasDeletedFiles());
+        assertRows("u", 2, 6);
     }
 
     /** Creates the table {@code u} with three rows in each of two regions. */

@@ -1,9 +1,11 @@
 package dev.bobbin.connectors.iceberg.commit;
 
+import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.bobbin.connectors.Scans;
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.TableVersion;
@@ -145,6 +147,22 @@ class RestOutcomeTest extends CatalogFixture {
     }
 
     @Test
+    void doesNotRepeatAReplacementOfAViewOrARenameAfterAnotherOne() {
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+        Write replacement = prepareView("v", "SELECT 2", SaveMode.REPLACE);
+        loseResponse(replacement);
+        second.execute(prepareView("v", "SELECT 3", SaveMode.REPLACE));
+        Write rename = first.prepareRename("t", "u");
+        first.commit(rename, LEADER);
+        second.execute(second.prepareRename("u", "w"));
+
+        assertThatThrownBy(() -> first.execute(replacement)).hasMessageContaining(UNKNOWN_MESSAGE);
+        assertThatThrownBy(() -> first.execute(rename)).hasMessageContaining(UNKNOWN_MESSAGE);
+
+        assertThat(first.catalog().findView("s", "v").orElseThrow().sql()).isEqualTo("SELECT 3");
+    }
+
+    @Test
     void delayedRequestsOfFinishedStatementsHaveNoEffect() throws Exception {
         long firstId = getSnapshotId();
         first.execute(first.prepareInsert("t", createRows(4, 5)));
@@ -181,6 +199,18 @@ class RestOutcomeTest extends CatalogFixture {
         server.deliverHeldChange();
 
         assertThat(getMetadata("t").properties()).doesNotContainKey("comment");
+    }
+
+    @Test
+    void waitsForTheEndOfStatus404FromALoadBalancer() {
+        Lakehouse defaults = Lakehouse.connect(Maps.filterKeys(properties, key -> !key.equals("outage-timeout")));
+        assertThat(defaults.catalog().listSchemas()).containsExactly("s");
+
+        server.misrouteRequests(2);
+        assertThat(defaults.catalog().listTables("s")).containsExactly("t");
+        server.misrouteRequests(2);
+        assertThat(defaults.catalog().findTableDefinition(Scans.SESSION, "s", "t"))
+                .isPresent();
     }
 
     @Test

@@ -10,25 +10,26 @@ import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.rest.ErrorHandler;
 import org.apache.iceberg.rest.RESTClient;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds requirements to the commit requests of a REST client. The library requires only what its updates depend on, which for
- * properties and removed snapshots is nothing but the table's UUID.
+ * Makes a REST client stricter than the library's. It adds requirements to commit requests, which for properties and removed
+ * snapshots otherwise require nothing but the table's UUID, and installs a {@link NotFoundFilter}.
  */
-final class RestRequirements extends AbstractInvocationHandler {
+final class RestClientInterceptor extends AbstractInvocationHandler {
     private static final ScopedValue<TableMetadata> BASE = ScopedValue.newInstance();
 
     private final RESTClient client;
 
-    private RestRequirements(RESTClient client) {
+    private RestClientInterceptor(RESTClient client) {
         this.client = client;
     }
 
     static RESTClient wrapClient(RESTClient client) {
-        return Reflection.newProxy(RESTClient.class, new RestRequirements(client));
+        return Reflection.newProxy(RESTClient.class, new RestClientInterceptor(client));
     }
 
     /** @param operations from a catalog whose client is {@linkplain #wrapClient wrapped} */
@@ -42,6 +43,11 @@ final class RestRequirements extends AbstractInvocationHandler {
         for (int index = 0; index < arguments.length; index++) {
             if (arguments[index] instanceof UpdateTableRequest request && BASE.isBound()) {
                 arguments[index] = addRequirements(request, BASE.get());
+            }
+            // The response to HEAD never has a body.
+            if (arguments[index] instanceof ErrorHandler handler
+                    && !method.getName().equals("head")) {
+                arguments[index] = new NotFoundFilter(handler);
             }
         }
         try {
