@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,7 @@ public final class AggregationBuilder {
     private final Map<Use, ColumnReference> deterministicOutputs = new HashMap<>();
     private final Map<List<Expression>, GroupingUse> groupings = new LinkedHashMap<>();
     private final Map<Expression, ColumnReference> keys = new LinkedHashMap<>();
+    private final Map<Expression, ColumnReference> keysWithoutIdentityCasts = new HashMap<>();
     private final Set<ColumnReference> ungroupedSymbols = new HashSet<>();
     private @Nullable Expression rowFilter;
 
@@ -131,6 +133,8 @@ public final class AggregationBuilder {
                 : use.withFilter(filters.addColumn(use.filter())));
         PlanBuilder arguments = new PlanBuilder(filters.build(), context);
         groupingSets.forEach(set -> set.forEach(key -> keys.computeIfAbsent(key, arguments::addColumn)));
+        keys.forEach((key, symbol) ->
+                keysWithoutIdentityCasts.putIfAbsent(WrittenExpressions.removeIdentityCasts(key), symbol));
         ungroupedSymbols.addAll(input.outputs());
         keys.values().forEach(ungroupedSymbols::remove);
 
@@ -157,7 +161,7 @@ public final class AggregationBuilder {
         if (keys.isEmpty() && ungroupedSymbols.isEmpty()) {
             return expression;
         }
-        return ExpressionRewriter.rewrite(expression, candidate -> {
+        Expression grouped = ExpressionRewriter.rewrite(expression, candidate -> {
             // A literal needs no key, and the lowered form of an expression may contain one that happens to be equal.
             if (candidate instanceof Expression.Literal) {
                 return candidate;
@@ -172,6 +176,7 @@ public final class AggregationBuilder {
             }
             return key;
         });
+        return WrittenExpressions.removeIdentityCasts(grouped);
     }
 
     /** A grouping set can have a key and omit its operands, so a part of a lowered construct prefers the keys of its operands. */
@@ -182,13 +187,17 @@ public final class AggregationBuilder {
             return key;
         }
         if (key == null) {
-            return readsUngroupedSymbol(expression)
-                    ? keys.get(WrittenExpressions.createIdentityCast(expression))
-                    : null;
+            return hasGroupedOperands(expression) ? null : findEquivalentKey(expression);
         }
         return expression instanceof Call && !written.containsExpression(expression) && hasGroupedOperands(expression)
                 ? null
                 : key;
+    }
+
+    /** Returns the key that equals {@code expression}, or else one that differs only in casts that change nothing. */
+    private @Nullable ColumnReference findEquivalentKey(Expression expression) {
+        return keys.getOrDefault(
+                expression, keysWithoutIdentityCasts.get(WrittenExpressions.removeIdentityCasts(expression)));
     }
 
     private boolean hasGroupedOperands(Expression expression) {
@@ -207,15 +216,18 @@ public final class AggregationBuilder {
             if (keys.isEmpty()) {
                 throw createError(MISSING_GROUP_BY, use.node(), "GROUPING requires a GROUP BY clause");
             }
-            if (!keys.keySet().containsAll(arguments)) {
+            List<ColumnReference> argumentKeys = arguments.stream()
+                    .map(this::findEquivalentKey)
+                    .filter(Objects::nonNull)
+                    .toList();
+            if (argumentKeys.size() < arguments.size()) {
                 throw createError(
                         INVALID_ARGUMENTS,
                         use.node(),
                         "The arguments of %s must appear in GROUP BY clause",
                         use.node());
             }
-            results.add(
-                    new Grouping(use.output(), arguments.stream().map(keys::get).toList()));
+            results.add(new Grouping(use.output(), argumentKeys));
         });
         return results;
     }

@@ -3,6 +3,7 @@ package dev.bobbin.planner.analyzer.scope;
 import com.google.common.collect.Sets;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.planner.analyzed.ExpressionRewriter;
 import io.trino.sql.tree.ArithmeticUnaryExpression;
 import io.trino.sql.tree.Cast;
 import io.trino.sql.tree.Node;
@@ -32,5 +33,15 @@ public final class WrittenExpressions {
 
     public static Expression createIdentityCast(Expression operand) {
         return new Expression.Call(Operators.CAST, List.of(operand), operand.type());
+    }
+
+    public static Expression removeIdentityCasts(Expression expression) {
+        return ExpressionRewriter.rewrite(
+                expression,
+                part -> part instanceof Expression.Call call
+                                && call.name().equals(Operators.CAST)
+                                && call.arguments().getFirst().type().equals(call.type())
+                        ? removeIdentityCasts(call.arguments().getFirst())
+                        : null);
     }
 }
