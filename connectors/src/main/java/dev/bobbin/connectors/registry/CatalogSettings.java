@@ -115,7 +115,8 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 () -> new PointerMetastore(store, new StorageFileIo(storage), createWarehouse(warehouse, true)),
                 storage,
                 footers,
-                warehouse);
+                warehouse,
+                mountChecks);
     }
 
     private Warehouse createWarehouse(@Nullable String root, boolean holdsAllTables) {
@@ -156,7 +157,8 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                         connector.get(), new StorageFileIo(storage), createWarehouse(warehouse, false)),
                 storage,
                 footers,
-                warehouse);
+                warehouse,
+                mountChecks);
     }
 
     /** The driver creates a missing database file. */
@@ -189,7 +191,8 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 () -> new RestMetastore(name, properties, new StorageFileIo(storage)),
                 storage,
                 footers,
-                null);
+                null,
+                mountChecks);
     }
 
     private CatalogCalls createCalls(List<ConfigKey<String>> secretKeys) {

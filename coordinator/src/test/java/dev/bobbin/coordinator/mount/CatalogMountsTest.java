@@ -3,11 +3,15 @@ package dev.bobbin.coordinator.mount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.connectors.registry.Catalogs;
+import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.coordinator.mount.MountMessage.CatalogView;
 import dev.bobbin.coordinator.mount.MountMessage.DirectoryView;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
@@ -51,6 +55,17 @@ class CatalogMountsTest {
         Catalogs catalogs = loadCatalog("iceberg", new DirectoryView(true, false));
 
         assertThatThrownBy(catalogs.getCatalog("lake")::listSchemas).hasMessageContaining("finds no catalog");
+    }
+
+    @Test
+    void refusesTheFirstTableOfAJdbcCatalog() {
+        Catalogs catalogs = loadCatalog("iceberg-jdbc", new DirectoryView(false, true));
+        TableDefinition definition = TableDefinition.ofColumns(List.of(new Column("x", SimpleType.BIGINT)));
+
+        assertThatThrownBy(() -> catalogs.getWritableCatalog("lake")
+                        .beginCreateTable("key", "s", "t", definition, SaveMode.FAIL, List.of()))
+                .hasMessageContaining(MESSAGE + mountPoint);
+        assertThat(mountPoint).isEmptyDirectory();
     }
 
     private Catalogs loadCatalog(String type, DirectoryView peerDirectory) {

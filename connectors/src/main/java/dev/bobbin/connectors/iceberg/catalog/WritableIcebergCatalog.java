@@ -47,6 +47,7 @@ import dev.bobbin.connectors.iceberg.writer.RowChangeWriter;
 import dev.bobbin.connectors.iceberg.writer.WrittenFile;
 import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.storage.MountChecks;
 import dev.bobbin.connectors.write.ClientKey;
 import dev.bobbin.connectors.write.CommitFence;
 import dev.bobbin.connectors.write.CommitResult;
@@ -89,9 +90,10 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
             Supplier<Metastore> metastore,
             FileStorage storage,
             FooterCache footers,
-            @Nullable String root) {
+            @Nullable String root,
+            MountChecks mountChecks) {
         super(calls, metastore, storage, footers);
-        visibility = new WriteVisibility(storage, root);
+        visibility = new WriteVisibility(storage, root, mountChecks);
     }
 
     @Override
@@ -373,6 +375,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public ChangeHandle beginCreateView(String key, String schema, String name, View view, SaveMode mode) {
         QualifiedName viewName = new QualifiedName(schema, name);
         calls.run("prepare view " + viewName, () -> metastore.get().checkViewsSupported());
+        visibility.createRootMarker();
         String metadataLocation = findViewMetadata(viewName)
                 .map(ViewMetadata::metadataFileLocation)
                 .orElse(null);
@@ -439,15 +442,11 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public CommitResult commit(ChangeHandle change, List<byte[]> files, CommitFence fence) {
         Metastore connected = calls.call("connect", metastore);
         ChangePayload payload = decodePayload(change);
-        // After a fence, an earlier call has checked the files, and may have committed them.
-        if (payload.change() instanceof FileWrite write && !fence.mayHavePassed()) {
-            Optional<BobbinException> error = visibility.findInvisibleFile(decodeFiles(files));
+        if (payload.change() instanceof FileWrite write) {
+            Optional<BobbinException> error =
+                    findStorageError(change.idempotencyKey(), write, decodeFiles(files), fence);
             if (error.isPresent()) {
-                return new CommitResult.Rejected(
-                        wasDropped(write.table())
-                                ? CatalogChecks.createMissingError(
-                                        "Table", write.table().name())
-                                : error.get());
+                return new CommitResult.Rejected(error.get());
             }
         }
         Map<String, CatalogChange> steps = payload.getSteps(change.idempotencyKey());
@@ -479,6 +478,33 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 LOG.warn("Leaving the files of {} to the clean-up: {}", move.name(), e.getMessage());
             }
         }
+    }
+
+    /** Returns why {@code files} must be rejected. It throws if they cannot be committed now, but an earlier call may succeed. */
+    private Optional<BobbinException> findStorageError(
+            String key, FileWrite write, List<WrittenFile> files, CommitFence fence) {
+        if (!visibility.hasMarker(write.directory()) && !wasDropped(write.table())) {
+            visibility.checkMarker(write.directory());
+        }
+        if (!fence.mayHavePassed()) {
+            return visibility
+                    .findInvisibleFile(files)
+                    .map(error -> wasDropped(write.table())
+                            ? CatalogChecks.createMissingError(
+                                    "Table", write.table().name())
+                            : error);
+        }
+        // An earlier call has seen the files, but a restore may have removed them together with the ledger's entry.
+        if (metastore.get().hasLedger()) {
+            Optional<BobbinException> error = visibility.findInvisibleFile(files);
+            if (error.isPresent()
+                    && calls.call("read its ledger", () -> metastore.get().findOutcome(key))
+                            .isEmpty()
+                    && !wasDropped(write.table())) {
+                throw error.get();
+            }
+        }
+        return Optional.empty();
     }
 
     /** A drop also deletes the files of the table's running writes. */

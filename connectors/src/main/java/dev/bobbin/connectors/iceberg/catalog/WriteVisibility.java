@@ -5,6 +5,7 @@ import dev.bobbin.connectors.iceberg.writer.WrittenFile;
 import dev.bobbin.connectors.storage.FileEntry;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.LocalStorage;
+import dev.bobbin.connectors.storage.MountChecks;
 import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,28 +22,53 @@ import org.jspecify.annotations.Nullable;
  *
  * @param root the catalog's configured location, if it has one
  */
-record WriteVisibility(FileStorage storage, @Nullable String root) {
+record WriteVisibility(FileStorage storage, @Nullable String root, MountChecks mountChecks) {
     private static final String MARKER_NAME = ".bobbin-mount-check";
 
     /** The coordinator calls this while it plans a write to {@code writeDirectory}. */
     void createMarker(String writeDirectory) {
-        findMarker(writeDirectory).ifPresent(marker -> {
-            try {
-                Files.createDirectories(marker);
-            } catch (IOException e) {
-                throw FileStorage.createError("create", marker.toString(), e);
-            }
-        });
+        findMarker(writeDirectory).ifPresent(this::createSharedDirectory);
     }
 
-    /** A worker calls this before it writes. The error is retryable, so that the task moves to another worker. */
+    /** The coordinator calls this while it plans a new view, whose file it writes itself. */
+    void createRootMarker() {
+        Optional.ofNullable(root).flatMap(this::findRootMarker).ifPresent(this::createSharedDirectory);
+    }
+
+    boolean hasMarker(String writeDirectory) {
+        return findMarker(writeDirectory).map(Files::isDirectory).orElse(true);
+    }
+
+    /** A node calls this before it writes. The error is retryable, so that a task moves to another worker. */
     void checkMarker(String writeDirectory) {
         findMarker(writeDirectory).filter(marker -> !Files.isDirectory(marker)).ifPresent(marker -> {
             throw new BobbinException(
                     ConnectorErrorCode.STORAGE_ERROR,
-                    "This worker does not see the directory %s, which the coordinator has. Check that both have mounted it"
+                    "This node does not see the directory %s, which the statement's planner had. Check that it is mounted"
                             .formatted(marker));
         });
+    }
+
+    /** The probe has a new name, so that no client of a network file system has cached its absence. */
+    private void createSharedDirectory(Path marker) {
+        if (Files.isDirectory(marker)) {
+            return;
+        }
+        Path parent = marker;
+        while (!Files.isDirectory(parent)) {
+            parent = parent.resolve("..").normalize();
+        }
+        try {
+            Path probe = Files.createDirectory(parent.resolve(MARKER_NAME + "-" + UUID.randomUUID()));
+            try {
+                mountChecks.checkVisible(probe);
+            } finally {
+                Files.delete(probe);
+            }
+            Files.createDirectories(marker);
+        } catch (IOException e) {
+            throw FileStorage.createError("create", marker.toString(), e);
+        }
     }
 
     /** Returns the error of the first of {@code files} that this node does not see with its reported size. */
@@ -62,7 +89,7 @@ record WriteVisibility(FileStorage storage, @Nullable String root) {
             }
             return Optional.of(new BobbinException(
                     ConnectorErrorCode.FILE_MISSING,
-                    "The coordinator does not see the file %s, which a worker wrote, so nothing was committed. Check that all nodes share its storage"
+                    "The coordinator does not see the file %s, which a worker wrote. Check that all nodes share its storage"
                             .formatted(file.location())));
         }
     }
@@ -72,14 +99,20 @@ record WriteVisibility(FileStorage storage, @Nullable String root) {
      * parent of the table's directory, or the table's {@code write.data.path}.
      */
     private Optional<Path> findMarker(String writeDirectory) {
-        return LocalStorage.findPath(writeDirectory)
-                .flatMap(directory -> Optional.ofNullable(root)
-                        .flatMap(LocalStorage::findPath)
-                        .filter(path -> directory.startsWith(path) && Files.isWritable(path))
-                        .map(path -> path.resolve(MARKER_NAME))
-                        .or(() -> Optional.ofNullable(directory.getParent())
-                                .map(data -> data.endsWith("data")
-                                        ? data.resolve("../..").normalize()
-                                        : data)));
+        return findRootMarker(writeDirectory)
+                .or(() -> LocalStorage.findPath(writeDirectory)
+                        .map(Path::getParent)
+                        .map(data ->
+                                data.endsWith("data") ? data.resolve("../..").normalize() : data));
+    }
+
+    private Optional<Path> findRootMarker(String location) {
+        return Optional.ofNullable(root)
+                .flatMap(LocalStorage::findPath)
+                .filter(path -> LocalStorage.findPath(location)
+                                .filter(below -> below.startsWith(path))
+                                .isPresent()
+                        && Files.isWritable(path))
+                .map(path -> path.resolve(MARKER_NAME));
     }
 }

@@ -52,10 +52,23 @@ class SharedStorageTest extends CatalogFixture {
 
         for (WritePlan plan : plans) {
             Throwable error = catchThrowable(() -> second.writeRows(plan, createRows(4, 8)));
-            assertThat(error).hasMessageContaining("This worker does not see");
+            assertThat(error).hasMessageContaining("This node does not see");
             assertThat(Failure.from(error).retryable()).isTrue();
         }
         assertThat(warehouse).isEmptyDirectory();
+    }
+
+    @Test
+    void aSuccessorWithoutTheMountCommitsNothing() throws IOException {
+        Write create = first.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 4));
+        Path unmounted = Files.move(warehouse, root.resolve("unmounted"));
+        Files.createDirectory(warehouse);
+        assertRejected(() -> second.commit(create, Lakehouse.LEADER), ConnectorErrorCode.STORAGE_ERROR);
+        Files.delete(warehouse);
+        Files.move(unmounted, warehouse);
+
+        second.execute(create);
+        assertRows("u", 0, 4);
     }
 
     @Test
@@ -67,6 +80,11 @@ class SharedStorageTest extends CatalogFixture {
         assertRejection(insert, ConnectorErrorCode.FILE_CHANGED);
         Files.delete(file);
         assertRejection(insert, ConnectorErrorCode.FILE_MISSING);
+        if (server == null) {
+            assertRejected(
+                    () -> first.catalog().commit(insert.handle(), insert.files(), Lakehouse.LEADER),
+                    ConnectorErrorCode.FILE_MISSING);
+        }
 
         assertThat(first.commit(first.prepareInsert("t", createRows(4, 6)), FIRST_CALL))
                 .isEqualTo(new CommitResult.Committed(2));

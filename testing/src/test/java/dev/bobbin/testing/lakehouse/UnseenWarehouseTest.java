@@ -1,0 +1,95 @@
+package dev.bobbin.testing.lakehouse;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.bobbin.connectors.TableDefinition;
+import dev.bobbin.connectors.registry.CatalogLoader;
+import dev.bobbin.connectors.write.CommitResult;
+import dev.bobbin.connectors.write.SaveMode;
+import dev.bobbin.connectors.write.WritableCatalog;
+import dev.bobbin.coordinator.mount.CatalogMounts;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The faults for which a node has nothing to compare with. */
+class UnseenWarehouseTest {
+    @TempDir
+    Path root;
+
+    @Test
+    @ExpectedFailure("a cluster that has never seen its warehouse takes the mount point for a new one")
+    void aNewClusterWithoutTheMountConfirmsNoSchema() throws IOException {
+        Path warehouse = Files.createDirectory(root.resolve("warehouse"));
+        createSchemaInNewCluster(warehouse);
+        Files.move(warehouse, root.resolve("unmounted"));
+        Files.createDirectory(warehouse);
+
+        assertThat(catchThrowable(() -> createSchemaInNewCluster(warehouse))).isNotNull();
+    }
+
+    @Test
+    @ExpectedFailure("a copy of a JDBC catalog's database without its files deletes the original's")
+    void aDropInACopiedDatabaseKeepsTheOriginalsFiles() throws IOException {
+        WritableCatalog original = openJdbcCatalog("original");
+        commitChange(original, original.beginCreateSchema(createKey(), "s", SaveMode.FAIL));
+        TableDefinition definition = TableDefinition.ofColumns(List.of(new Column("x", SimpleType.BIGINT)));
+        commitChange(
+                original,
+                original.beginCreateTable(createKey(), "s", "t", definition, SaveMode.FAIL, List.of())
+                        .handle());
+        Files.copy(root.resolve("original.db"), root.resolve("copy.db"));
+        WritableCatalog copy = openJdbcCatalog("copy");
+        commitChange(copy, copy.beginDropTable(createKey(), "s", "t"));
+
+        assertThat(root.resolve("original")).isDirectoryRecursivelyContaining("glob:**.metadata.json");
+    }
+
+    private WritableCatalog openJdbcCatalog(String name) throws IOException {
+        return CatalogLoader.load(Configuration.of(Map.of(
+                        "catalog.lake.type",
+                        "iceberg-jdbc",
+                        "catalog.lake.uri",
+                        "jdbc:sqlite:" + root.resolve(name + ".db"),
+                        "catalog.lake.location",
+                        Files.createDirectory(root.resolve(name)).toString())))
+                .getWritableCatalog("lake");
+    }
+
+    private static void commitChange(WritableCatalog catalog, ChangeHandle change) {
+        catalog.cleanUp(
+                change, List.of(), catalog.commit(change, List.of(), () -> {}) instanceof CommitResult.Committed);
+    }
+
+    private static String createKey() {
+        return UUID.randomUUID().toString().replace("-", "");
+    }
+
+    /** The cluster has one coordinator, with an empty data directory. */
+    private void createSchemaInNewCluster(Path warehouse) throws IOException {
+        Configuration configuration = Configuration.of(Map.of(
+                "node.host", "127.0.0.1",
+                "node.rpc-port", "1",
+                "node.coordinators", "127.0.0.1:1",
+                "node.data-directory", Files.createTempDirectory(root, "data").toString(),
+                "catalog.lake.type", "iceberg",
+                "catalog.lake.location", warehouse.toString()));
+        try (RpcTransport transport = new RpcTransport(configuration, "test", 1);
+                CatalogMounts mounts = new CatalogMounts(configuration, transport)) {
+            WritableCatalog catalog = CatalogLoader.load(configuration, mounts).getWritableCatalog("lake");
+            commitChange(catalog, catalog.beginCreateSchema(createKey(), "s", SaveMode.FAIL));
+        }
+    }
+}
