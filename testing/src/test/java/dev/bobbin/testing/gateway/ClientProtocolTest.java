@@ -215,4 +215,14 @@ class ClientProtocolTest {
             assertThat(connection.getCatalog() + "." + connection.getSchema()).isEqualTo("files.freight");
         }
     }
+
+    @Test
+    void reportsWarningsThroughJdbc() throws SQLException {
+        try (Connection connection = client.connectJdbc();
+                Statement statement = connection.createStatement()) {
+            assertThat(statement.execute("ALTER TABLE t EXECUTE expire_snapshots"))
+                    .isFalse();
+            assertThat(statement.getWarnings().getMessage()).isEqualTo("Kept 1 of the files");
+        }
+    }
 }

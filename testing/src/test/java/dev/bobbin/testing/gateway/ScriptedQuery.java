@@ -126,6 +126,7 @@ final class ScriptedQuery {
         return switch (words.getFirst()) {
             case "pages" -> new QueryResult(COLUMNS, Long.parseLong(words.get(1)), null, null);
             case "CALL" -> new QueryResult(List.of(), 0, "CALL", null);
+            case "ALTER" -> new QueryResult(List.of(), 0, "ALTER TABLE EXECUTE", null, List.of("Kept 1 of the files"));
             case "START" -> new QueryResult(List.of(), 0, "START TRANSACTION", new SessionUpdate.StartTransaction());
             case "COMMIT" -> new QueryResult(List.of(), 0, "COMMIT", new SessionUpdate.EndTransaction());
             case "USE" -> new QueryResult(List.of(), 0, "USE", new SessionUpdate.Use("files", "freight"));
