@@ -7,7 +7,7 @@ import dev.bobbin.core.error.BobbinException;
  * One version of a file.
  *
  * @param location an absolute path or a URI
- * @param version the modification time or the ETag; empty for a file that by contract never changes
+ * @param version the {@linkplain LocalFileVersions times of a local file} or the ETag; empty for a file that by contract never changes
  */
 public record FileEntry(String location, long sizeBytes, String version) {
     public BobbinException createMissingError(Throwable cause) {

@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -18,15 +17,11 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,44 +56,11 @@ public final class LocalStorage implements FileStorage {
         if (Files.notExists(root, LinkOption.NOFOLLOW_LINKS)) {
             return List.of();
         }
-        List<FileEntry> files = new ArrayList<>();
-        SimpleFileVisitor<Path> visitor = new SimpleFileVisitor<>() {
-            private boolean isExcluded(Path path) {
-                return !path.equals(root)
-                        && !includesName.test(path.getFileName().toString());
-            }
-
-            @Override
-            public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-
-                return isExcluded(path) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) throws IOException {
-                if (isExcluded(path)) {
-                    return FileVisitResult.CONTINUE;
-                }
-                if (!attributes.isRegularFile()) {
-                    throw new IOException(path + " is not a regular file");
-                }
-                files.add(toEntry(path, attributes));
-                return FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
-                // A writer may remove its temporary files during the listing.
-                return isExcluded(path) ? FileVisitResult.CONTINUE : super.visitFileFailed(path, failure);
-            }
-        };
         try {
-            Files.walkFileTree(root, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor);
+            return LocalListing.listFiles(root, includesName);
         } catch (IOException e) {
             throw FileStorage.createError("list", directory, e);
         }
-        files.sort(Comparator.comparing(FileEntry::location));
-        return files;
     }
 
     @Override
@@ -136,7 +98,7 @@ public final class LocalStorage implements FileStorage {
     public FileEntry describeFile(String location) {
         try {
             BasicFileAttributes attributes = Files.readAttributes(toPath(location), BasicFileAttributes.class);
-            return new FileEntry(location, attributes.size(), getVersion(attributes));
+            return new FileEntry(location, attributes.size(), LocalFileVersions.getVersion(attributes));
         } catch (IOException e) {
             throw createReadError(new FileEntry(location, 0, ""), e);
         }
@@ -232,18 +194,9 @@ public final class LocalStorage implements FileStorage {
         }
     }
 
-    private static FileEntry toEntry(Path path, BasicFileAttributes attributes) {
-        return new FileEntry(path.toString(), attributes.size(), getVersion(attributes));
-    }
-
-    private static String getVersion(BasicFileAttributes attributes) {
-        return Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
-    }
-
     private static void verifyUnchanged(FileEntry file, Path path) throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-        if (attributes.size() != file.sizeBytes()
-                || !(file.version().isEmpty() || file.version().equals(getVersion(attributes)))) {
+        if (attributes.size() != file.sizeBytes() || !LocalFileVersions.hasVersion(path, attributes, file.version())) {
             throw file.createChangedError();
         }
     }

@@ -1,0 +1,118 @@
+package dev.bobbin.connectors.storage;
+
+import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.core.error.BobbinException;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One walk of a local directory. A walk reads each entry by its path, so it can mix two versions of a directory that is replaced
+ * meanwhile. It therefore checks afterwards that every path still names the same file.
+ */
+final class LocalListing extends SimpleFileVisitor<Path> {
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    private record VisitedPath(Path path, @Nullable Object fileKey) {}
+
+    private final Path root;
+    private final Predicate<String> includesName;
+    private final List<VisitedPath> visitedPaths = new ArrayList<>();
+    private final List<FileEntry> files = new ArrayList<>();
+    private boolean hasChanged;
+    private @Nullable Path replacedDirectory;
+
+    private LocalListing(Path root, Predicate<String> includesName) {
+        this.root = root;
+        this.includesName = includesName;
+    }
+
+    /** Walks again after a change. The last attempt accepts replaced and removed files, which a busy writer causes in every walk. */
+    static List<FileEntry> listFiles(Path root, Predicate<String> includesName) throws IOException {
+        for (int attempt = 1; ; attempt++) {
+            LocalListing listing = new LocalListing(root, includesName);
+            Files.walkFileTree(root, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, listing);
+            // In reverse order, each directory is checked after its files.
+            for (VisitedPath visited : listing.visitedPaths.reversed()) {
+                listing.verifyPath(visited);
+            }
+            if (listing.hasChanged && attempt < MAX_ATTEMPT_COUNT) {
+                continue;
+            }
+            if (listing.replacedDirectory != null) {
+                throw new BobbinException(
+                        ConnectorErrorCode.FILE_CHANGED,
+                        "Directory %s was replaced during each of %d listings"
+                                .formatted(listing.replacedDirectory, MAX_ATTEMPT_COUNT));
+            }
+            listing.files.sort(Comparator.comparing(FileEntry::location));
+            return listing.files;
+        }
+    }
+
+    private void verifyPath(VisitedPath visited) throws IOException {
+        Path path = visited.path();
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            boolean replaced = !Objects.equals(attributes.fileKey(), visited.fileKey());
+            hasChanged |= replaced;
+            if (attributes.isRegularFile()) {
+                files.add(new FileEntry(
+                        path.toString(), attributes.size(), LocalFileVersions.readListedVersion(path, attributes)));
+            } else if (replaced) {
+                replacedDirectory = path;
+            }
+        } catch (NoSuchFileException e) {
+            visitFileFailed(path, e);
+        }
+    }
+
+    private boolean isExcluded(Path path) {
+        return !path.equals(root) && !includesName.test(path.getFileName().toString());
+    }
+
+    @Override
+    public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+        if (isExcluded(path)) {
+            return FileVisitResult.SKIP_SUBTREE;
+        }
+        visitedPaths.add(new VisitedPath(path, attributes.fileKey()));
+        return FileVisitResult.CONTINUE;
+    }
+
+    @Override
+    public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) throws IOException {
+        if (isExcluded(path)) {
+            return FileVisitResult.CONTINUE;
+        }
+        if (!attributes.isRegularFile()) {
+            throw new IOException(path + " is not a regular file");
+        }
+        visitedPaths.add(new VisitedPath(path, attributes.fileKey()));
+        return FileVisitResult.CONTINUE;
+    }
+
+    @Override
+    public FileVisitResult visitFileFailed(Path path, IOException failure) throws IOException {
+        if (isExcluded(path)) {
+            return FileVisitResult.CONTINUE;
+        }
+        if (!(failure instanceof NoSuchFileException) || path.equals(root)) {
+            throw failure;
+        }
+        hasChanged = true;
+        return FileVisitResult.CONTINUE;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.bobbin.connectors.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalListingTest {
+    private interface FileChange {
+        void apply() throws IOException;
+    }
+
+    private final LocalStorage storage = new LocalStorage();
+
+    @TempDir
+    Path root;
+
+    @Test
+    void listsOneVersionOfADirectoryThatIsReplacedMeanwhile() throws IOException {
+        Path link = Files.createSymbolicLink(root.resolve("table"), writeFiles("v1", ".csv", "1"));
+        Path next = Files.createSymbolicLink(root.resolve("next"), writeFiles("v2", ".csv", "22"));
+        assertThat(listDuringChange(link, () -> Files.move(next, link, ATOMIC_MOVE)))
+                .extracting(FileEntry::sizeBytes)
+                .containsExactly(2L, 2L, 2L);
+    }
+
+    @Test
+    void listsFilesThatAreRenamedMeanwhileUnderTheirNewNames() throws IOException {
+        Path directory = writeFiles("table", ".tmp", "1");
+        List<FileEntry> files = listDuringChange(directory, () -> {
+            for (String name : List.of("a", "b", "c")) {
+                Files.move(directory.resolve(name + ".tmp"), directory.resolve(name + ".csv"));
+            }
+        });
+        assertThat(files).hasSize(3).allMatch(file -> file.location().endsWith(".csv"));
+    }
+
+    @Test
+    void replacementOfEqualSizeAndModificationTimeIsAnotherVersion() throws IOException {
+        Path file = Files.writeString(root.resolve("a.csv"), "1");
+        FileTime modificationTime = Files.getLastModifiedTime(file);
+        Object changeTime = Files.getAttribute(file, "unix:ctime");
+        FileEntry original = storage.listFiles(root.toString()).getFirst();
+        // The clock of a file system advances in ticks.
+        do {
+            Files.setLastModifiedTime(Files.writeString(file, "2"), modificationTime);
+        } while (Files.getAttribute(file, "unix:ctime").equals(changeTime));
+
+        assertThat(storage.listFiles(root.toString())).hasSize(1).doesNotContain(original);
+        assertThatThrownBy(() -> storage.openFile(original)).hasMessageContaining("changed");
+
+        FileEntry listedByOtherHost =
+                new FileEntry(original.location(), 1, original.version().replace("@", "@other"));
+        storage.openFile(listedByOtherHost).close();
+        Files.setLastModifiedTime(file, FileTime.fromMillis(1));
+        assertThatThrownBy(() -> storage.openFile(listedByOtherHost)).hasMessageContaining("changed");
+    }
+
+    private Path writeFiles(String directoryName, String suffix, String text) throws IOException {
+        Path directory = Files.createDirectory(root.resolve(directoryName));
+        for (String name : List.of("a", "b", "c")) {
+            Files.writeString(directory.resolve(name + suffix), text);
+        }
+        return directory;
+    }
+
+    /** Applies {@code change} when the listing has read its first file. */
+    private List<FileEntry> listDuringChange(Path directory, FileChange change) {
+        AtomicBoolean applied = new AtomicBoolean();
+        return storage.listFiles(directory.toString(), _ -> {
+            try {
+                if (!applied.getAndSet(true)) {
+                    change.apply();
+                }
+                return true;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+}
