@@ -13,22 +13,30 @@ public final class FooterCache {
     private static final int BYTES_PER_FILE = 512;
     private static final int HEAP_DIVISOR = 32;
 
-    private final Cache<FileEntry, ParquetFooter> footers = Caffeine.newBuilder()
+    private record Key(FileEntry file, long importId) {}
+
+    private final Cache<Key, ParquetFooter> footers = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR)
-            .weigher((FileEntry _, ParquetFooter footer) -> estimateSizeBytes(footer))
+            .weigher((Key _, ParquetFooter footer) -> estimateSizeBytes(footer))
             .executor(Runnable::run)
             .build();
 
     /** Returns the footer, and opens the file only if it is not cached. */
     public ParquetFooter getFooter(FileStorage storage, FileEntry entry) {
-        ParquetFooter cached = footers.getIfPresent(entry);
+        return getFooter(storage, entry, 0);
+    }
+
+    /** @param importId for an {@code entry} without a version, tells apart the files that have had its location and size */
+    public ParquetFooter getFooter(FileStorage storage, FileEntry entry, long importId) {
+        Key key = new Key(entry, importId);
+        ParquetFooter cached = footers.getIfPresent(key);
         if (cached != null) {
             return cached;
         }
         try (InputFile file = storage.openFile(entry)) {
             // Reading outside the cache's lock lets the footers of a large table load in parallel.
             ParquetFooter footer = ParquetFooter.read(file);
-            footers.put(entry, footer);
+            footers.put(key, footer);
             return footer;
         }
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
@@ -78,6 +79,12 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
             FileMetaData metadata = parseMetadata(footer);
             if (metadata.isSetEncryption_algorithm()) {
                 throw new ParquetErrors.UnsupportedFeatureException("encryption");
+            }
+            if (String.valueOf(metadata.created_by).startsWith("fastparquet")) {
+                // With has_nulls="infer", it omits the repetition of a column that cannot be null.
+                metadata.schema.stream()
+                        .filter(element -> !element.isSetRepetition_type())
+                        .forEach(element -> element.setRepetition_type(FieldRepetitionType.REQUIRED));
             }
             ParquetField.Struct schema = SCHEMAS.intern(SchemaParser.parse(metadata.schema));
             return new ParquetFooter(

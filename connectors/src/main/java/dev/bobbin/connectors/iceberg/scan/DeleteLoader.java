@@ -53,7 +53,7 @@ final class DeleteLoader {
     /** @param keys by the compared fields, the keys of each delete file */
     record DeletedRows(Roaring64NavigableMap positions, Map<List<Types.NestedField>, List<Set<List<Value>>>> keys) {}
 
-    private record KeyFile(FileEntry file, List<Types.NestedField> fields) {}
+    private record KeyFile(FileEntry file, long importId, List<Types.NestedField> fields) {}
 
     private final FileStorage storage;
     private final FooterCache footers;
@@ -83,10 +83,10 @@ final class DeleteLoader {
         });
         long keyValueCount = 0;
         for (IcebergSplit.Delete delete : deletes) {
-            if (delete instanceof IcebergSplit.EqualityDeletes(FileEntry file, List<Integer> fieldIds)) {
+            if (delete instanceof IcebergSplit.EqualityDeletes(FileEntry file, long importId, List<Integer> fieldIds)) {
                 List<Types.NestedField> fields =
                         fieldIds.stream().map(snapshot::getEqualityField).toList();
-                Set<List<Value>> keys = loadKeys(new KeyFile(file, fields));
+                Set<List<Value>> keys = loadKeys(new KeyFile(file, importId, fields));
                 keyValueCount += (long) keys.size() * fields.size();
                 checkKeyValueCount(keyValueCount, dataFile);
                 rows.keys().computeIfAbsent(fields, _ -> new ArrayList<>()).add(keys);
@@ -104,7 +104,7 @@ final class DeleteLoader {
     private void forEachPosition(List<IcebergSplit.Delete> deletes, FileEntry dataFile, LongConsumer consumer) {
         for (IcebergSplit.Delete delete : deletes) {
             switch (delete) {
-                case IcebergSplit.PositionDeletes(FileEntry file) -> readPositions(file, dataFile, consumer);
+                case IcebergSplit.PositionDeletes file -> readPositions(file, dataFile, consumer);
                 case DeletionVector vector -> loadVector(vector, dataFile).forEach(consumer);
                 case IcebergSplit.EqualityDeletes _ -> {}
             }
@@ -120,7 +120,7 @@ final class DeleteLoader {
         }
     }
 
-    private void readPositions(FileEntry deleteFile, FileEntry dataFile, LongConsumer consumer) {
+    private void readPositions(IcebergSplit.PositionDeletes deletes, FileEntry dataFile, LongConsumer consumer) {
         Value path = Value.of(dataFile.location());
         Expression.Literal literal = new Expression.Literal(VarcharType.VARCHAR, path);
         Expression isOwnPath = new Expression.Call(
@@ -129,7 +129,8 @@ final class DeleteLoader {
                 SimpleType.BOOLEAN);
         BytesVector ownPath = (BytesVector) Vector.of(VarcharType.VARCHAR, List.of(path));
         readBatches(
-                deleteFile,
+                deletes.file(),
+                deletes.importId(),
                 List.of(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS),
                 isOwnPath,
                 batch -> selectPositions(
@@ -184,7 +185,7 @@ final class DeleteLoader {
     private Set<List<Value>> loadKeys(KeyFile deletes) {
         return deletedKeys.get(deletes, _ -> {
             Set<List<Value>> keys = new HashSet<>();
-            readBatches(deletes.file(), deletes.fields(), Expression.TRUE, batch -> {
+            readBatches(deletes.file(), deletes.importId(), deletes.fields(), Expression.TRUE, batch -> {
                 for (int row = 0; row < batch.rowCount(); row++) {
                     keys.add(IcebergTypes.getRow(batch, row));
                     checkKeyValueCount((long) keys.size() * deletes.fields().size(), deletes.file());
@@ -195,8 +196,12 @@ final class DeleteLoader {
     }
 
     private void readBatches(
-            FileEntry file, List<Types.NestedField> fields, Expression pruningPredicate, Consumer<Batch> consumer) {
-        ParquetFooter footer = footers.getFooter(storage, file);
+            FileEntry file,
+            long importId,
+            List<Types.NestedField> fields,
+            Expression pruningPredicate,
+            Consumer<Batch> consumer) {
+        ParquetFooter footer = footers.getFooter(storage, file, importId);
         List<ColumnBinding> bindings = fields.stream()
                 .map(new FieldBinder(footer.schema(), null, _ -> Optional.empty())::bind)
                 .toList();

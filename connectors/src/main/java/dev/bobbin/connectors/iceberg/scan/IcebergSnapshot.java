@@ -332,7 +332,7 @@ public final class IcebergSnapshot implements TableContents {
     }
 
     private TableSampler.Part toSamplePart(IcebergSplit split) {
-        ParquetFooter footer = footers.getFooter(storage, split.file());
+        ParquetFooter footer = footers.getFooter(storage, split.file(), split.importId());
         ParquetFooter.RowGroup rowGroup = footer.rowGroups().stream()
                 .filter(group -> group.getOffset() >= split.start())
                 .findFirst()

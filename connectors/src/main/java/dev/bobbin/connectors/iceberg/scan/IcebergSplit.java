@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * The row groups of a data file that start in the byte range from {@code start} to {@code end}. A split is small: what
  * would make it large is left out, and the worker reads it from the manifests.
  *
+ * @param importId differs between files that were added to tables under one location; likewise in delete files
  * @param partitionValues by the ID of the source field, for identity partitions
  * @param omittedFieldIds the source fields whose values are too long for {@code partitionValues}
  * @param deletes null if there are too many
  */
 public record IcebergSplit(
         FileEntry file,
+        long importId,
         long start,
         long end,
         SortedMap<Integer, Value> partitionValues,
@@ -28,12 +30,12 @@ public record IcebergSplit(
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
     sealed interface Delete {}
 
-    record PositionDeletes(FileEntry file) implements Delete {}
+    record PositionDeletes(FileEntry file, long importId) implements Delete {}
 
     record DeletionVector(FileEntry file, long offset, long sizeBytes, long rowCount) implements Delete {}
 
     /** @param fieldIds the compared fields, which may have been dropped from the table since */
-    record EqualityDeletes(FileEntry file, List<Integer> fieldIds) implements Delete {}
+    record EqualityDeletes(FileEntry file, long importId, List<Integer> fieldIds) implements Delete {}
 
     /** Returns the only value of a field in the file, if the split has it. */
     Optional<Value> findConstant(int fieldId) {

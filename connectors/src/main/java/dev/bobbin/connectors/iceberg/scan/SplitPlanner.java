@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.scan;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.storage.FileEntry;
 import dev.bobbin.core.vector.Value;
@@ -48,6 +49,7 @@ final class SplitPlanner {
         for (long end : ends) {
             splits.add(new IcebergSplit(
                     entry,
+                    getImportId(file),
                     splits.isEmpty() ? 0 : splits.getLast().end(),
                     end,
                     partitionValues,
@@ -60,7 +62,8 @@ final class SplitPlanner {
     static IcebergSplit.Delete toDelete(DeleteFile file) {
         if (file.content() == FileContent.EQUALITY_DELETES) {
 
-            return new IcebergSplit.EqualityDeletes(toEntry(file, FileFormat.PARQUET), file.equalityFieldIds());
+            return new IcebergSplit.EqualityDeletes(
+                    toEntry(file, FileFormat.PARQUET), getImportId(file), file.equalityFieldIds());
         }
         return file.format() == FileFormat.PUFFIN
                 ? new IcebergSplit.DeletionVector(
@@ -68,7 +71,14 @@ final class SplitPlanner {
                         file.contentOffset(),
                         file.contentSizeInBytes(),
                         file.recordCount())
-                : new IcebergSplit.PositionDeletes(toEntry(file, FileFormat.PARQUET));
+                : new IcebergSplit.PositionDeletes(toEntry(file, FileFormat.PARQUET), getImportId(file));
+    }
+
+    /** A file that is added again is listed by another manifest, whose name is unique. Sequence numbers are all 0 in format version 1. */
+    private static long getImportId(ContentFile<?> file) {
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(String.valueOf(file.manifestLocation()))
+                .asLong();
     }
 
     private static FileEntry toEntry(ContentFile<?> file, FileFormat expectedFormat) {

@@ -48,7 +48,7 @@ public final class SplitReader {
     }
 
     public BatchSource openSplit(SnapshotDescriptor snapshot, IcebergSplit split, ScanRequest request) {
-        ParquetFooter footer = footers.getFooter(storage, split.file());
+        ParquetFooter footer = footers.getFooter(storage, split.file(), split.importId());
         List<IcebergSplit.Delete> deletes = split.deletes() != null
                 ? split.deletes()
                 : deleteIndexes

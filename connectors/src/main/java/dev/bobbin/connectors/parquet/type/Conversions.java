@@ -3,6 +3,7 @@ package dev.bobbin.connectors.parquet.type;
 import static dev.bobbin.connectors.parquet.page.ParquetErrors.checkFormat;
 import static dev.bobbin.core.type.TimeUnits.MICROS_PER_DAY;
 
+import com.google.common.math.LongMath;
 import dev.bobbin.connectors.parquet.page.LittleEndian;
 import dev.bobbin.connectors.parquet.page.ParquetErrors;
 import dev.bobbin.core.type.Representation;
@@ -23,6 +24,7 @@ import java.util.function.LongUnaryOperator;
 /** The kernels of {@link ValueConverter}. Their inputs have no nulls. */
 final class Conversions {
     private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+    private static final int UUID_BYTES = 16;
 
     /** Up to this magnitude, no two integers convert to the same double. */
     private static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
@@ -98,6 +100,31 @@ final class Conversions {
         LongVector result = new LongVector(micros.length, micros, null);
         calendar.checkTimestamps(result);
         return picos == null ? result : new Int128Vector(micros.length, micros, picos, null);
+    }
+
+    /** Converts times of day with {@code precision} fractional digits to picoseconds. fastparquet stores durations as times. */
+    static LongVector toTimes(FlatVector vector, int precision) {
+        long picosPerUnit = LongMath.pow(10, 12 - precision);
+        long unitsPerDay = MICROS_PER_DAY * 1_000_000 / picosPerUnit;
+        return mapLongs(vector, value -> {
+            if (value < 0 || value >= unitsPerDay) {
+                throw new ParquetErrors.TypeMismatchException(
+                        "the value %d is not a time of day, which is from 0 to %d; to read durations in their stored unit, declare the column as bigint in _schema.json"
+                                .formatted(value, unitsPerDay - 1));
+            }
+            return value * picosPerUnit;
+        });
+    }
+
+    static FlatVector requireUuids(FlatVector vector) {
+        int[] lengths = ((BytesVector) vector).lengths();
+        for (int i = 0; i < vector.size(); i++) {
+            if (lengths[i] != UUID_BYTES) {
+                throw new ParquetErrors.TypeMismatchException(
+                        "a value of %d bytes is not a uuid, which has %d".formatted(lengths[i], UUID_BYTES));
+            }
+        }
+        return vector;
     }
 
     private static long packPicosOfMicro(long nanos) {

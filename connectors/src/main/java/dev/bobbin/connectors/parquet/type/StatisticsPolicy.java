@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.parquet.type;
 
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Types;
 import java.util.regex.Pattern;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
@@ -23,12 +24,14 @@ public record StatisticsPolicy(boolean usesBounds, boolean usesLegacyBounds, boo
     private static final Pattern TRUSTED_WRITER = Pattern.compile(
             "bobbin |DuckDB|parquet-mr-trino |parquet-mr version (?!1\\.\\d\\.)|parquet-cpp-arrow version (?![45]\\.)");
 
-    /** Arrow before 11 could skip values of a dictionary array, parquet-rs before 6 compared lengths first, and Parquet.Net reorders a UUID. */
+    /** Arrow before 11 could skip values of a dictionary array, parquet-rs before 6 compared lengths first, Parquet.Net reorders a UUID, and
+     * the early releases of DuckDB, which do not name their version, are unverified. */
     private static final Pattern BINARY_BOUNDS_WRITER = Pattern.compile(
-            "bobbin |DuckDB|Polars|parquet-mr|parquet-rs version (?![0-5]\\.)|parquet-cpp-arrow version (?!(\\d|10)\\.)");
+            "bobbin |DuckDB version|Polars|parquet-mr|parquet-rs version (?![0-5]\\.)|parquet-cpp-arrow version (?!(\\d|10)\\.)");
 
-    /** Arrow2, in early versions of Polars, could store too low a maximum. fastparquet orders a categorical column by its codes. */
-    private static final Pattern WRONG_BOUNDS_WRITER = Pattern.compile("Arrow2|fastparquet");
+    /** Other writers are unverified or wrong: Arrow2 could store too low a maximum, and fastparquet orders a categorical column by its codes. */
+    private static final Pattern SIGNED_BOUNDS_WRITER =
+            Pattern.compile("bobbin |DuckDB|Polars|parquet-mr|parquet-cpp|parquet-rs |Parquet\\.Net |impala ");
 
     public static StatisticsPolicy find(FileMetaData metadata, SchemaElement leaf, int leafIndex) {
         String writer = String.valueOf(metadata.created_by);
@@ -43,8 +46,12 @@ public record StatisticsPolicy(boolean usesBounds, boolean usesLegacyBounds, boo
         boolean followsTypeOrder = (isBinary && !isDecimal)
                 ? BINARY_BOUNDS_WRITER.matcher(writer).lookingAt()
                 : (isTrusted || (isSigned && !isDecimal));
-        boolean usesBounds =
-                !WRONG_BOUNDS_WRITER.matcher(writer).lookingAt() && followsTypeOrder && (isSigned || hasTypeOrder);
+        // Polars leaves every page that has a NaN out of the bounds.
+        boolean mayOmitPages = writer.startsWith("Polars") && Types.isFloatingPoint(PrimitiveTypes.getType(leaf));
+        boolean usesBounds = SIGNED_BOUNDS_WRITER.matcher(writer).lookingAt()
+                && !mayOmitPages
+                && followsTypeOrder
+                && (isSigned || hasTypeOrder);
         return new StatisticsPolicy(usesBounds, usesBounds && isSigned, isTrusted);
     }
 

@@ -49,6 +49,9 @@ public final class StoredTypes {
         if (canRead(right, left) || canRead(left, right)) {
             return Optional.of(canRead(right, left) ? left : right);
         }
+        if (canRead(left, SimpleType.DOUBLE) && canRead(right, SimpleType.DOUBLE)) {
+            return Optional.of(SimpleType.DOUBLE);
+        }
         return toDecimal(left).flatMap(first -> toDecimal(right).flatMap(second -> mergeDecimals(first, second)));
     }
 

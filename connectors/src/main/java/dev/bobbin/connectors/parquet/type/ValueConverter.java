@@ -1,6 +1,5 @@
 package dev.bobbin.connectors.parquet.type;
 
-import com.google.common.math.LongMath;
 import dev.bobbin.connectors.parquet.page.ParquetErrors.TypeMismatchException;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.Representation;
@@ -32,6 +31,9 @@ public interface ValueConverter {
         if (Types.isFloatingPoint(source) && target == SimpleType.BIGINT) {
             return values -> Conversions.toExactLongs(Conversions.toDoubles(values));
         }
+        if (source instanceof TimeType && target == SimpleType.BIGINT) {
+            return IDENTITY;
+        }
         if (!StoredTypes.canRead(source, target)) {
             throw new TypeMismatchException("%s cannot be read as %s".formatted(source, target));
         }
@@ -50,10 +52,8 @@ public interface ValueConverter {
                                 Conversions.toTimestamps(values, precision, timestamp.getRepresentation(), calendar);
             }
             case SimpleType.DATE -> calendar::convertDates;
-            case TimeType _ -> {
-                long picosPerUnit = LongMath.pow(10, 12 - ((TimeType) source).precision());
-                yield values -> Conversions.mapLongs(values, value -> Math.multiplyExact(value, picosPerUnit));
-            }
+            case TimeType _ -> values -> Conversions.toTimes(values, ((TimeType) source).precision());
+            case SimpleType.UUID -> Conversions::requireUuids;
             default -> target.getRepresentation() == Representation.DOUBLE ? Conversions::toDoubles : IDENTITY;
         };
         return unsigned && element.type == org.apache.parquet.format.Type.INT32

@@ -13,10 +13,14 @@ import dev.bobbin.core.vector.Value;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.parquet.format.ConvertedType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnreadableColumnTest {
     @TempDir
@@ -37,6 +41,40 @@ class UnreadableColumnTest {
         assertThatThrownBy(() -> Scans.readRows(catalog, table, "amount"))
                 .hasMessageContainingAll(file.toString(), "decimal(76,38)");
         assertThatThrownBy(() -> Scans.readRows(catalog, table, "code")).hasMessageContaining("apart from letter case");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 86_400_000_000L, 432_000_000_000L})
+    void timeOutsideADayFailsUntilItIsDeclaredAsBigint(long micros) throws IOException {
+        Path file = root.resolve("s/t/a.parquet");
+        DuckDb.writeParquet(file, "SELECT %d::BIGINT AS delay".formatted(micros), "");
+        WriterCalendarTest.rewriteFooter(
+                file, footer -> footer.schema.get(1).setConverted_type(ConvertedType.TIME_MICROS));
+        assertThatThrownBy(this::readRows).hasMessageContainingAll(file.toString(), "not a time of day");
+        Files.writeString(file.resolveSibling("_schema.json"), "{\"columns\": {\"delay\": \"bigint\"}}");
+        assertThat(readRows()).containsExactly(List.of(Value.of(micros)));
+    }
+
+    @Test
+    void binaryOfAnotherLengthIsNotAUuid() throws IOException {
+        DuckDb.writeParquet(root.resolve("s/t/a.parquet"), "SELECT uuid() AS id", "");
+        DuckDb.writeParquet(root.resolve("s/t/b.parquet"), "SELECT 'abc'::BLOB AS id", "");
+        assertThatThrownBy(this::readRows).hasMessageContaining("3 bytes is not a uuid");
+    }
+
+    @Test
+    void fastparquetFieldWithoutARepetitionIsRequired() throws IOException {
+        Path file = root.resolve("s/t/a.parquet");
+        DuckDb.writeParquet(file, "SELECT 1 AS id WHERE false", "");
+        WriterCalendarTest.rewriteFooter(file, footer -> footer.schema.get(1).unsetRepetition_type());
+        assertThatThrownBy(this::readRows).hasMessageContaining("a field has no repetition");
+        WriterCalendarTest.rewriteFooter(file, footer -> footer.setCreated_by("fastparquet-python version 2025.12.0"));
+        assertThat(readRows()).isEmpty();
+    }
+
+    private List<List<Value>> readRows() {
+        Catalog catalog = Scans.createFilesCatalog(root);
+        return Scans.readRows(catalog, Scans.getTable(catalog, "s", "t"));
     }
 
     @Test

@@ -1,0 +1,8 @@
+# Durations were read as times of day
+
+- **Found by:** An independent tester of the file connectors, on real clusters of 0.2.0.
+- **Symptom:** 120 hours from fastparquet became `20:00:00`. Three bytes were read as a UUID.
+- **Cause:** Neither conversion checked its input.
+- **Fix:** Both fail with `FILE_SCHEMA_MISMATCH`. A time column can be declared as `bigint`.
+- **Cost:** `24:00:00` of DuckDB is refused too.
+- **Test:** `UnreadableColumnTest`.
