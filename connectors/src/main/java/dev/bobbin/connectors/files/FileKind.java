@@ -27,10 +27,15 @@ enum FileKind {
 
     /** Returns false for documentation, empty files and the temporary and marker files of writers. */
     static boolean isDataFile(FileEntry file) {
-        String name = file.location().substring(file.location().lastIndexOf('/') + 1);
-        return file.sizeBytes() > 0
-                && !FileStorage.isHidden(name)
-                && !IGNORED_NAME.matcher(name).matches();
+        return file.sizeBytes() > 0 && !FileStorage.isHidden(getName(file)) && !hasIgnoredName(file);
+    }
+
+    static boolean hasIgnoredName(FileEntry file) {
+        return IGNORED_NAME.matcher(getName(file)).matches();
+    }
+
+    private static String getName(FileEntry file) {
+        return file.location().substring(file.location().lastIndexOf('/') + 1);
     }
 
     /** Returns the format that the name of {@code file} implies. */

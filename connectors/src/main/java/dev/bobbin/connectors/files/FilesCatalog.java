@@ -125,12 +125,14 @@ public final class FilesCatalog implements Catalog {
     /** Lists the files anew, and keeps the schema, samples and statistics for as long as the listing stays the same. */
     private Optional<ListedTable> loadTable(String schema, String table, String directory) {
         String location = root + "/" + directory;
-        List<FileEntry> files = storage.listFiles(location, fileName -> {
+        List<FileEntry> listing = storage.listFiles(location, fileName -> {
             TransactionalFormats.rejectMarker(fileName, location);
             return !FileStorage.isHidden(fileName)
                     || fileName.equals(TextOptions.DECLARATION_FILE_NAME)
                     || TransactionalFormats.isDatabricksMarker(fileName);
         });
+        List<FileEntry> files =
+                listing.stream().filter(file -> !FileKind.hasIgnoredName(file)).toList();
         ListedTable cached = tables.getIfPresent(directory);
         if (cached != null && cached.files().equals(files)) {
             return Optional.of(cached);
@@ -164,16 +166,22 @@ public final class FilesCatalog implements Catalog {
                                     TextOptions.DECLARATION_FILE_NAME));
         }
         Map.Entry<FileKind, List<FileEntry>> data = Iterables.getOnlyElement(filesByKind.entrySet());
-
+        UnreadableFiles unreadableFiles = new UnreadableFiles();
         TableContents contents = getFormat(data.getKey())
-                .loadContents(new TableDirectory(location, declaration.textOptions()), declaration, data.getValue());
+                .loadContents(
+                        new TableDirectory(location, declaration.textOptions()),
+                        declaration,
+                        data.getValue(),
+                        unreadableFiles);
         byte[] payload = RecordCodec.encode(new HandlePayload(
                 directory,
                 data.getKey(),
                 declaration.textOptions(),
                 !contents.getHiddenColumns().isEmpty()));
         ListedTable loaded = new ListedTable(files, new TableHandle(name, schema, table, payload), contents);
-        tables.put(directory, loaded);
+        if (!unreadableFiles.hasTransientFailure()) {
+            tables.put(directory, loaded);
+        }
         return Optional.of(loaded);
     }
 

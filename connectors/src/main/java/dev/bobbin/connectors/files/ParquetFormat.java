@@ -41,8 +41,11 @@ final class ParquetFormat implements TableFormat {
     }
 
     @Override
-    public TableContents loadContents(TableDirectory directory, TableDeclaration declaration, List<FileEntry> files) {
-        UnreadableFiles unreadableFiles = new UnreadableFiles();
+    public TableContents loadContents(
+            TableDirectory directory,
+            TableDeclaration declaration,
+            List<FileEntry> files,
+            UnreadableFiles unreadableFiles) {
         List<ParquetFile> parquetFiles = unreadableFiles.loadReadable(
                 files,
                 entry -> new ParquetFile(entry, directory.getPartition(entry), footers.getFooter(storage, entry)));

@@ -96,7 +96,7 @@ record PartitionPath(Map<String, Optional<String>> values, Set<String> ambiguous
                             .formatted(file.location(), column.name(), TextOptions.DECLARATION_FILE_NAME));
         }
         Optional<String> text = values.getOrDefault(column.name(), Optional.empty());
-        if (text.isEmpty()) {
+        if (text.isEmpty() || (text.get().equals("NULL") && !(column.type() instanceof VarcharType))) {
             return Value.NULL;
         }
         return TextValues.parse(column.type(), text.get())

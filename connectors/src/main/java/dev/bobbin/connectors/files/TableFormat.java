@@ -9,8 +9,12 @@ import java.util.List;
 
 /** The format of all data files in a table's directory. */
 interface TableFormat {
-    /** Describes the table that {@code files}, at least one, make up. */
-    TableContents loadContents(TableDirectory directory, TableDeclaration declaration, List<FileEntry> files);
+    /** Describes the table that {@code files}, at least one, make up, and adds those that it cannot read to {@code unreadableFiles}. */
+    TableContents loadContents(
+            TableDirectory directory,
+            TableDeclaration declaration,
+            List<FileEntry> files,
+            UnreadableFiles unreadableFiles);
 
     BatchSource openSplit(TableDirectory directory, Split split, ScanRequest request);
 }

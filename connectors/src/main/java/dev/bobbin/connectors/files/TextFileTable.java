@@ -10,6 +10,7 @@ import dev.bobbin.connectors.text.TextFile;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
@@ -27,6 +28,7 @@ record TextFileTable(
         List<Column> columns,
         boolean infersColumns,
         Map<String, Integer> paddedScales,
+        Map<String, Type> sampledTypes,
         TableDirectory directory,
         List<TextFormat.FileHead> files,
         UnreadableFiles unreadableFiles,
@@ -78,6 +80,7 @@ record TextFileTable(
         long splitBytes = Math.clamp(Math.ceilDiv(totalBytes, TARGET_SPLIT_COUNT), MIN_SPLIT_BYTES, MAX_SPLIT_BYTES);
         Set<String> scannedNames = scannedColumns.stream().map(Column::name).collect(Collectors.toSet());
         Map<String, Integer> scannedScales = new TreeMap<>(Maps.filterKeys(paddedScales, scannedNames::contains));
+        Map<String, Type> scannedTypes = new TreeMap<>(Maps.filterKeys(sampledTypes, scannedNames::contains));
         boolean requiresKnownFields =
                 infersColumns && columns.stream().allMatch(column -> scannedNames.contains(column.name()));
         List<Split> splits = new ArrayList<>();
@@ -91,7 +94,12 @@ record TextFileTable(
                 RowRange range = new RowRange(
                         index * rangeBytes, index == count - 1 ? RowRange.ALL.end() : (index + 1) * rangeBytes);
                 TextFormat.TextSplit split = new TextFormat.TextSplit(
-                        directory.toDataFile(head.entry()), range, pathColumns, scannedScales, requiresKnownFields);
+                        directory.toDataFile(head.entry()),
+                        range,
+                        pathColumns,
+                        scannedScales,
+                        scannedTypes,
+                        requiresKnownFields);
                 splits.add(new Split(rangeBytes, head.estimatedRowCount() / count, RecordCodec.encode(split)));
             }
         }

@@ -55,6 +55,7 @@ final class TextFormat implements TableFormat {
      *
      * @param pathColumns the scanned columns that the file's path has and its first rows lack
      * @param paddedScales the {@link TextColumn#paddedScale} of each scanned column that has one
+     * @param sampledTypes the {@link TextColumn#type} of each scanned column in which it differs from the SQL type
      * @param requiresKnownFields true for a scan of all columns, which must not omit a field that the inspected rows lack
      */
     record TextSplit(
@@ -62,6 +63,7 @@ final class TextFormat implements TableFormat {
             RowRange range,
             List<String> pathColumns,
             Map<String, Integer> paddedScales,
+            Map<String, Type> sampledTypes,
             boolean requiresKnownFields) {}
 
     /**
@@ -77,7 +79,10 @@ final class TextFormat implements TableFormat {
             long estimatedRowCount,
             boolean complete) {}
 
-    private record Inspection(FileHead head, Map<String, TypeInference> columns, boolean hasUnnamedData) {}
+    private record Inspection(
+            FileHead head, Map<String, TypeInference> columns, boolean hasUnnamedData, boolean hasDetectedHeader) {}
+
+    private record TableInspection(List<FileHead> heads, Map<String, TypeInference> columns) {}
 
     interface RecordsOpener {
         TextRecords openRecords(TextFile file, TextOptions options, RowRange range);
@@ -92,7 +97,11 @@ final class TextFormat implements TableFormat {
     }
 
     @Override
-    public TableContents loadContents(TableDirectory directory, TableDeclaration declaration, List<FileEntry> files) {
+    public TableContents loadContents(
+            TableDirectory directory,
+            TableDeclaration declaration,
+            List<FileEntry> files,
+            UnreadableFiles unreadableFiles) {
         declaration.columns().forEach((name, type) -> {
             if (!TextValues.isSupported(type)) {
                 throw new BobbinException(
@@ -101,34 +110,24 @@ final class TextFormat implements TableFormat {
                                 .formatted(name, directory.location(), type));
             }
         });
-        int rowLimit = Math.max(MIN_INSPECTED_ROW_COUNT, INSPECTED_ROW_COUNT / files.size());
-        UnreadableFiles unreadableFiles = new UnreadableFiles();
-        List<FileHead> heads = new ArrayList<>();
-        Map<String, TypeInference> inferences = new LinkedHashMap<>();
-        boolean hasUnnamedData = false;
-        for (List<FileEntry> group : Lists.partition(files, FILES_PER_INSPECTION)) {
-            for (Inspection inspection : unreadableFiles.loadReadable(
-                    group, entry -> inspectFile(directory, entry, rowLimit, declaration.inferColumns()))) {
-                heads.add(inspection.head());
-                hasUnnamedData |= inspection.hasUnnamedData();
-                inspection
-                        .columns()
-                        .forEach((name, column) ->
-                                getInference(inferences, name, directory).addAll(column));
-            }
-        }
+        TableInspection inspection = inspectFiles(directory, declaration, files, unreadableFiles);
         unreadableFiles.requireReadableFile(files.size());
-        if (!hasUnnamedData) {
-            inferences.remove(CsvRecords.UNNAMED_COLUMN);
-        }
+        List<FileHead> heads = inspection.heads();
         boolean complete = heads.stream().allMatch(FileHead::complete);
         Map<String, Type> types = new LinkedHashMap<>();
         Map<String, Integer> paddedScales = new HashMap<>();
-        inferences.forEach((name, inference) -> {
+        Map<String, Type> sampledTypes = new HashMap<>();
+        inspection.columns().forEach((name, inference) -> {
             TextColumn column = inference.toColumn(name, complete);
-            types.put(name, column.type());
+            Type type = inference.getType(complete);
+            types.put(name, type);
             if (column.paddedScale() != TextColumn.ANY_SCALE) {
                 paddedScales.put(name, column.paddedScale());
+            }
+            if (!column.type().equals(type)
+                    && declaration.inferColumns()
+                    && !declaration.columns().containsKey(name)) {
+                sampledTypes.put(name, column.type());
             }
         });
         List<Column> columns = declaration.resolveColumns(types, Lists.transform(files, directory::getPartition));
@@ -136,11 +135,55 @@ final class TextFormat implements TableFormat {
         TableSampler sampler = new TableSampler(heads.size(), index -> {
             FileHead head = heads.get(index);
             TextSplit split = new TextSplit(
-                    directory.toDataFile(head.entry()), RowRange.ALL, head.pathColumns(), Map.of(), false);
+                    directory.toDataFile(head.entry()), RowRange.ALL, head.pathColumns(), Map.of(), Map.of(), false);
             return new TableSampler.Part(head.inspectedRowCount(), column -> openFile(table, split, List.of(column)));
         });
         return new TextFileTable(
-                columns, declaration.inferColumns(), paddedScales, table, heads, unreadableFiles, sampler);
+                columns,
+                declaration.inferColumns(),
+                paddedScales,
+                sampledTypes,
+                table,
+                heads,
+                unreadableFiles,
+                sampler);
+    }
+
+    private TableInspection inspectFiles(
+            TableDirectory directory,
+            TableDeclaration declaration,
+            List<FileEntry> files,
+            UnreadableFiles unreadableFiles) {
+        int rowLimit = Math.max(MIN_INSPECTED_ROW_COUNT, INSPECTED_ROW_COUNT / files.size());
+        List<FileHead> heads = new ArrayList<>();
+        Map<String, TypeInference> inferences = new LinkedHashMap<>();
+        CsvHeaders headers = new CsvHeaders();
+        boolean hasUnnamedData = false;
+        for (List<FileEntry> group : Lists.partition(files, FILES_PER_INSPECTION)) {
+            for (Inspection inspection : unreadableFiles.loadReadable(
+                    group, entry -> inspectFile(directory, entry, rowLimit, declaration.inferColumns()))) {
+                heads.add(inspection.head());
+                hasUnnamedData |= inspection.hasUnnamedData();
+                if (inspection.hasDetectedHeader()) {
+                    headers.addFile(
+                            inspection.head().entry(), inspection.columns().keySet());
+                }
+                inspection
+                        .columns()
+                        .forEach((name, column) ->
+                                getInference(inferences, name, directory).addAll(column));
+            }
+        }
+        if (headers.rejectUnrelatedFiles(unreadableFiles)) {
+            List<FileEntry> readableFiles = files.stream()
+                    .filter(file -> !unreadableFiles.containsFile(file))
+                    .toList();
+            return inspectFiles(directory, declaration, readableFiles, unreadableFiles);
+        }
+        if (!hasUnnamedData) {
+            inferences.remove(CsvRecords.UNNAMED_COLUMN);
+        }
+        return new TableInspection(heads, inferences);
     }
 
     private Inspection inspectFile(TableDirectory directory, FileEntry entry, int rowLimit, boolean infersColumns) {
@@ -168,7 +211,8 @@ final class TextFormat implements TableFormat {
                     new FileHead(entry, pathColumns, rowCount, Math.round(rowCount / file.getReadFraction()), complete),
                     columns,
                     columns.containsKey(CsvRecords.UNNAMED_COLUMN)
-                            && !(records instanceof CsvRecords csv && csv.hasRowNumbers()));
+                            && !(records instanceof CsvRecords csv && csv.hasRowNumbers()),
+                    records instanceof CsvRecords && directory.options().header() == null);
         }
     }
 
@@ -210,7 +254,7 @@ final class TextFormat implements TableFormat {
                             records,
                             new TextColumn(
                                     column.name(),
-                                    column.type(),
+                                    split.sampledTypes().getOrDefault(column.name(), column.type()),
                                     !declaredNames.contains(column.name()),
                                     split.paddedScales().getOrDefault(column.name(), TextColumn.ANY_SCALE)),
                             Suppliers.memoize(() -> partition.getValue(column, entry)),

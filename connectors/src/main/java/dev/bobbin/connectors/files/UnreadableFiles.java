@@ -8,17 +8,19 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.Column;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
-/** The files of a table whose footer or first rows are invalid. They fail only the queries that include their partitions. */
+/** The files of a table whose footer or first rows are invalid or cannot be read. They fail only the queries that include their partitions. */
 final class UnreadableFiles {
     private record UnreadableFile(FileEntry entry, Failure failure) {}
 
     private final Map<String, UnreadableFile> files = new ConcurrentSkipListMap<>();
+    private volatile boolean hasTransientFailure;
 
     /** Applies {@code loader} to the files in parallel, records those that are invalid, and returns the others' results in order. */
     <R> List<R> loadReadable(List<FileEntry> entries, Function<FileEntry, R> loader) {
@@ -32,13 +34,30 @@ final class UnreadableFiles {
             return Optional.of(loader.apply(entry));
         } catch (BobbinException e) {
             String code = e.getFailure().name();
-            if (!code.equals(ConnectorErrorCode.FILE_CORRUPT.name())
+            if (code.equals(ConnectorErrorCode.FILE_CHANGED.name())
+                    || code.equals(ConnectorErrorCode.FILE_MISSING.name())
+                    || e.getCause() instanceof AccessDeniedException) {
+                hasTransientFailure = true;
+            } else if (!code.equals(ConnectorErrorCode.FILE_CORRUPT.name())
                     && !code.equals(StandardErrorCode.NOT_SUPPORTED.name())) {
                 throw e;
             }
-            files.put(entry.location(), new UnreadableFile(entry, e.getFailure()));
+            addFile(entry, e);
             return Optional.empty();
         }
+    }
+
+    void addFile(FileEntry entry, BobbinException error) {
+        files.put(entry.location(), new UnreadableFile(entry, error.getFailure()));
+    }
+
+    boolean containsFile(FileEntry entry) {
+        return files.containsKey(entry.location());
+    }
+
+    /** Returns whether a file may be readable in a later query that gets the same listing. */
+    boolean hasTransientFailure() {
+        return hasTransientFailure;
     }
 
     boolean isEmpty() {

@@ -1,16 +1,18 @@
 package dev.bobbin.connectors.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
@@ -20,14 +22,16 @@ import org.apache.commons.csv.CSVRecord;
 /**
  * The delimiter and the header position of a CSV file, detected from the start of the file.
  *
+ * @param skipRowCount the number of rows that the declaration or a {@code sep=} line excludes
  * @param headerIndex the number of rows above the header, empty ones included
  * @param rows the first rows that are not empty from the header on, with stripped cells
  * @param titles the rows above the header that are not empty
- * @param emptyRowAboveHeader whether an empty row separates the header from the titles
+ * @param emptyRowAboveHeader whether an empty row that cannot be a NULL of a single column separates the header from the titles
  * @param secondBlockIndex the index in {@code rows} of the first row after an empty one, or 0
  */
 record CsvLayout(
         String delimiter,
+        int skipRowCount,
         int headerIndex,
         List<List<String>> rows,
         List<List<String>> titles,
@@ -36,14 +40,51 @@ record CsvLayout(
     private static final ImmutableList<String> DELIMITERS = ImmutableList.of(",", ";", "\t", "|");
     private static final Pattern DELIMITER_LINE = Pattern.compile("\"?sep=([\\p{ASCII}&&[^\"\r\n]])\"?[\r\n]");
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
-    private static final int PREVIEW_ROW_COUNT = 100;
+    private static final Pattern COMMENT = Pattern.compile("^#.|:$|\\d{4}-\\d\\d-\\d\\d");
+    static final int PREVIEW_ROW_COUNT = 100;
+    static final int PREVIEW_BYTES = 64 * 1024;
 
     private static CSVFormat.Builder createFormat(String delimiter) {
         return CSVFormat.RFC4180.builder().setDelimiter(delimiter).setIgnoreSurroundingSpaces(true);
     }
 
-    /** Chooses the delimiter under which the most rows of {@code preview} have as many cells as the header. */
-    static CsvLayout detect(String preview, TextOptions options) throws IOException {
+    /** Detects the layout from the start of {@code file}, without moving its position. Fails if the delimiter is ambiguous. */
+    static CsvLayout detect(TextFile file, TextOptions options) throws IOException {
+        for (int maxBytes = PREVIEW_BYTES; ; maxBytes *= 2) {
+            boolean truncated = true;
+            while (truncated && file.getBuffer().length - file.getPosition() <= maxBytes) {
+                truncated = file.extendBuffer();
+            }
+            List<CsvLayout> layouts = findLayouts(getPreview(file, maxBytes), options, file.hasTsvSuffix());
+            // The skipped rows may fill the preview.
+            if (truncated
+                    && options.skipRows() != null
+                    && layouts.getFirst().rows.isEmpty()) {
+                continue;
+            }
+            if (layouts.size() > 1) {
+                throw file.createError(
+                        file.getOffset(),
+                        "the delimiter may be %s; set delimiter in %s"
+                                .formatted(
+                                        layouts.stream()
+                                                .map(layout -> "'" + layout.delimiter.replace("\t", "\\t") + "'")
+                                                .collect(Collectors.joining(" or ")),
+                                        TextOptions.DECLARATION_FILE_NAME));
+            }
+            return layouts.getFirst();
+        }
+    }
+
+    private static String getPreview(TextFile file, int maxBytes) {
+        int length = Math.min(maxBytes, file.getBuffer().length - file.getPosition());
+        String text = new String(file.getBuffer(), file.getPosition(), length, UTF_8);
+        int lastLineEnd = Math.max(text.lastIndexOf('\n'), text.lastIndexOf('\r'));
+        return length == maxBytes && lastLineEnd > 0 ? text.substring(0, lastLineEnd + 1) : text;
+    }
+
+    private static List<CsvLayout> findLayouts(String preview, TextOptions options, boolean hasTsvSuffix)
+            throws IOException {
         Matcher delimiterLine = DELIMITER_LINE.matcher(preview);
         int firstIndex = delimiterLine.lookingAt() ? 1 : 0;
         List<String> delimiters = options.delimiter() != null
@@ -58,15 +99,28 @@ record CsvLayout(
                     && (layout.titles.isEmpty()
                             || (layout.countConsistentRows() > layout.rows.size() / 2
                                     && (layout.hasCertainHeader() || layout.rows.size() > layout.titles.size())))) {
-                layouts.add(layout);
+                layouts.add(delimiters.size() > 1 && layout.mayBeOneColumn() ? layout.withoutEmptyRow() : layout);
             }
         }
         return layouts.isEmpty()
-                ? parsePreview(preview, delimiters.getFirst(), skipRowCount, false)
-                : Collections.max(
-                        layouts,
-                        Comparator.comparingLong(CsvLayout::countConsistentRows)
-                                .thenComparingInt(CsvLayout::getColumnCount));
+                ? List.of(parsePreview(preview, delimiters.getFirst(), skipRowCount, false))
+                : CsvDelimiters.selectLayouts(layouts, options, hasTsvSuffix);
+    }
+
+    /** Returns whether the title may be the name of a single column whose first value is NULL, and whose others contain the delimiter. */
+    private boolean mayBeOneColumn() {
+        return (delimiter.equals(";") || delimiter.equals("|"))
+                && titles.size() == 1
+                && titles.getFirst().size() == 1
+                && (!titles.getFirst().getFirst().contains(" ") || secondBlockIndex > 0)
+                && rows.stream()
+                        .filter(cells -> cells.size() > 1)
+                        .flatMap(List::stream)
+                        .noneMatch(cell -> cell.contains(","));
+    }
+
+    private CsvLayout withoutEmptyRow() {
+        return new CsvLayout(delimiter, skipRowCount, headerIndex, rows, titles, false, secondBlockIndex);
     }
 
     private static CsvLayout parsePreview(String preview, String delimiter, int skipRowCount, boolean skipsTitles)
@@ -108,6 +162,7 @@ record CsvLayout(
         }
         return new CsvLayout(
                 delimiter,
+                skipRowCount,
                 headerIndex,
                 rows,
                 titles,
@@ -139,6 +194,11 @@ record CsvLayout(
                 && IntStream.range(0, header.size()).anyMatch(index -> isNameOverValues(secondBlockIndex, index))) {
             return true;
         }
+        if (header.stream().anyMatch(COMMENT.asPredicate())
+                && rows.size() > 2
+                && IntStream.range(0, header.size()).anyMatch(index -> isNameOverValues(1, index))) {
+            return true;
+        }
         List<Integer> yearIndexes = new ArrayList<>();
         for (int index = 0; index < header.size(); index++) {
             String name = header.get(index);
@@ -149,13 +209,23 @@ record CsvLayout(
                             || secondBlockIndex > 0
                             || isNameOverValues(1, index)
                             || getValues(index).anyMatch(CsvLayout::isTemporal)
-                    : !isText(name)) {
+                    : !isText(name) || matchesValuePattern(name, index)) {
                 return true;
             }
         }
         return yearIndexes.equals(List.of(0))
                 || (!yearIndexes.isEmpty()
                         && yearIndexes.stream().flatMap(this::getValues).allMatch(YEAR.asMatchPredicate()));
+    }
+
+    /** Returns whether most values of a column have the format of its {@code name}, such as that of a local date or an ID. */
+    private boolean matchesValuePattern(String name, int index) {
+        if (!CellPatterns.hasValuePattern(name)) {
+            return false;
+        }
+        List<String> patterns =
+                getValues(index).map(CellPatterns::toValuePattern).toList();
+        return 2 * Collections.frequency(patterns, CellPatterns.toValuePattern(name)) > patterns.size();
     }
 
     private boolean isNameOverValues(int rowIndex, int index) {
@@ -181,11 +251,11 @@ record CsvLayout(
                 .filter(cell -> !cell.isEmpty());
     }
 
-    private int getColumnCount() {
+    int getColumnCount() {
         return rows.isEmpty() ? 0 : rows.getFirst().size();
     }
 
-    private long countConsistentRows() {
+    long countConsistentRows() {
         return rows.stream().filter(cells -> cells.size() == getColumnCount()).count();
     }
 

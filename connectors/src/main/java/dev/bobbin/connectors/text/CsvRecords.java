@@ -9,13 +9,16 @@ import com.google.common.primitives.Longs;
 import dev.bobbin.connectors.text.CsvTokenizer.Cells;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Texts;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.VectorBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +28,8 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file below its header. */
@@ -32,9 +37,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     /** The name of an unnamed first column, unless it only numbers the rows, as pandas and R write it. */
     public static final String UNNAMED_COLUMN = "_col0";
 
-    private static final Pattern GROUPED_DIGITS = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
     private static final Pattern CODE_WITH_LETTER_E = Pattern.compile("\\d+[eE]\\d+");
-    private static final int PREVIEW_BYTES = 64 * 1024;
 
     private final TextFile file;
     private final boolean mayGroupDigits;
@@ -43,15 +46,17 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     private final CsvTokenizer tokenizer;
     private final Map<String, Integer> columnIndexes = new LinkedHashMap<>();
     private final List<String> header;
-    private final boolean hasHeaderRow;
-    private final int minCellCount;
+    private final CsvRowValidator validator;
+    private final DigitGrouping digitGrouping = new DigitGrouping();
+
+    /** If true, quotes do not distinguish the empty string from NULL. */
+    private final boolean quotesEveryCell;
+
+    /** The rows that were read ahead at the start of the file, and are not yet returned. */
+    private final Deque<Cells> bufferedRows = new ArrayDeque<>();
+
     private final long endOffset;
     private long rowCount;
-
-    /** In a file of one column, the blank lines before {@link #pendingCells} are NULL rows. */
-    private long pendingBlankCount;
-
-    private @Nullable Cells pendingCells;
     private String firstRowLabel = "";
     private boolean hasRowNumbers;
 
@@ -63,19 +68,21 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 nullValues.stream().map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new);
         CsvLayout layout;
         try {
-            layout = CsvLayout.detect(readPreview(file), options);
+            layout = CsvLayout.detect(file, options);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         mayGroupDigits = layout.delimiter().equals(";");
         tokenizer = new CsvTokenizer(file, layout.delimiter().charAt(0));
-        for (int index = 0; index < layout.headerIndex(); index++) {
+        boolean hasHeaderRow = !Boolean.FALSE.equals(options.header());
+        int skipRowCount = hasHeaderRow ? layout.headerIndex() : layout.skipRowCount();
+        for (int index = 0; index < skipRowCount; index++) {
             tokenizer.readRow();
         }
-        hasHeaderRow = !Boolean.FALSE.equals(options.header());
         long headerOffset = file.getOffset();
+        Cells headerCells = hasHeaderRow ? tokenizer.readRow() : null;
         header = hasHeaderRow
-                ? Optional.ofNullable(tokenizer.readRow()).map(Cells::getTexts).orElse(List.of())
+                ? Optional.ofNullable(headerCells).map(Cells::getTexts).orElse(List.of())
                 : options.columnNames();
         if (!layout.hasCertainHeader()) {
             throw file.createError(
@@ -87,7 +94,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             throw file.createError(
                     headerOffset,
                     "expected a header with the column names, but found values: %s; set header or skipRows in %s"
-                            .formatted(describeHeader(), TextOptions.DECLARATION_FILE_NAME));
+                            .formatted(CsvRowValidator.describeHeader(header), TextOptions.DECLARATION_FILE_NAME));
         }
         hasRowNumbers = header.size() > 1 && header.getFirst().isBlank();
         for (int index = 0; index < header.size(); index++) {
@@ -101,22 +108,41 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                                 .formatted(Texts.truncate(name, 100, "..."), TextOptions.DECLARATION_FILE_NAME));
             }
         }
-        minCellCount = columnIndexes.values().stream()
+        int minCellCount = columnIndexes.values().stream()
                 .mapToInt(index -> index + 1)
                 .max()
                 .orElse(0);
+        bufferFirstRows();
+        quotesEveryCell = Stream.concat(
+                        Stream.ofNullable(headerCells),
+                        bufferedRows.stream().filter(cells -> hasText(cells) || cells.isQuoted(0)))
+                .allMatch(cells -> IntStream.range(0, Math.min(minCellCount, cells.getCount()))
+                        .allMatch(cells::isQuoted));
+        List<Cells> firstRows = bufferedRows.stream().filter(this::hasValue).toList();
+        validator = new CsvRowValidator(header, minCellCount, firstRows, options, layout.delimiter());
+        if (!firstRows.isEmpty() && firstRows.getFirst().offset() < range.start()) {
+            firstRowLabel = firstRows.getFirst().getText(0);
+            hasRowNumbers = false;
+        }
         skipToOffset(range.start());
         file.prefetchRows(endOffset);
     }
 
+    /** Every range of a file reads the same first rows, so all agree on what those show. */
+    private void bufferFirstRows() {
+        long end = file.getOffset() + CsvLayout.PREVIEW_BYTES;
+        while (bufferedRows.size() < CsvLayout.PREVIEW_ROW_COUNT && file.getOffset() < end) {
+            Cells cells = tokenizer.readRow();
+            if (cells == null) {
+                return;
+            }
+            bufferedRows.add(cells);
+        }
+    }
+
     /** Moves to the first row that starts at or after {@code offset}. */
     private void skipToOffset(long offset) {
-        if (file.getOffset() < offset) {
-            firstRowLabel = Optional.ofNullable(tokenizer.readRow())
-                    .map(cells -> cells.getText(0))
-                    .orElse("");
-            hasRowNumbers = false;
-        }
+        bufferedRows.removeIf(cells -> cells.offset() < offset);
         if (file.getOffset() < offset) {
             file.seekTo(new CsvBoundaries(file, tokenizer).findRowBefore(offset, file.getOffset()));
         }
@@ -127,6 +153,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
     /** Returns an inference for each column in the order of the header. {@code inferences} lacks the columns without values. */
     public Map<String, TypeInference> orderColumns(Map<String, TypeInference> inferences) {
+        digitGrouping.getAmbiguousColumns().stream()
+                .filter(inferences::containsKey)
+                .forEach(name -> requireNonNull(inferences.get(name)).addKind(TypeInference.Kind.TEXT));
         return Maps.toMap(columnIndexes.keySet(), name -> inferences.getOrDefault(name, new TypeInference()));
     }
 
@@ -135,38 +164,28 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         return hasRowNumbers;
     }
 
-    private static String readPreview(TextFile file) {
-        file.extendBuffer();
-        int length = Math.min(PREVIEW_BYTES, file.getBuffer().length - file.getPosition());
-        String text = new String(file.getBuffer(), file.getPosition(), length, UTF_8);
-        int lastLineEnd = Math.max(text.lastIndexOf('\n'), text.lastIndexOf('\r'));
-        return length == PREVIEW_BYTES && lastLineEnd > 0 ? text.substring(0, lastLineEnd + 1) : text;
-    }
-
-    /** Returns the next row of the range, or null. It skips the rows that spreadsheets leave empty. */
+    /** Returns the next row of the range, or null. With several columns, it skips the rows that spreadsheets leave empty. */
     private @Nullable Cells readDataRow() {
-        while (pendingCells == null) {
-            // Whether blank lines are rows depends on a later row, which may be in the next range.
-            Cells cells = file.getOffset() < endOffset || pendingBlankCount > 0 ? tokenizer.readRow() : null;
-            if (cells == null) {
+        while (true) {
+            Cells cells =
+                    bufferedRows.isEmpty() && file.getOffset() < endOffset ? tokenizer.readRow() : bufferedRows.poll();
+            if (cells == null || cells.offset() >= endOffset) {
                 return null;
             }
-            if (header.size() == 1 ? !cells.isBlankLine() : hasValue(cells)) {
-                pendingCells = cells;
-            } else if (header.size() == 1 && cells.offset() < endOffset) {
-                pendingBlankCount++;
+            if (header.size() == 1 || hasValue(cells)) {
+                return cells;
             }
         }
-        Cells cells = pendingCells;
-        if (pendingBlankCount > 0) {
-            pendingBlankCount--;
-            return new Cells(cells.data(), new int[] {-1, 0}, cells.offset());
-        }
-        pendingCells = null;
-        return cells.offset() < endOffset ? cells : null;
     }
 
-    private static boolean hasValue(Cells cells) {
+    private boolean hasValue(Cells cells) {
+        return hasText(cells)
+                || (!quotesEveryCell
+                        && cells.getCount() >= header.size()
+                        && IntStream.range(0, cells.getCount()).anyMatch(cells::isQuoted));
+    }
+
+    private static boolean hasText(Cells cells) {
         for (int index = 0; index < cells.getCount(); index++) {
             if (cells.getFirstByte(index) > '"' || !cells.getText(index).isBlank()) {
                 return true;
@@ -182,35 +201,15 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return endOfData();
         }
         Row row = new Row(cells);
-        if (hasHeaderRow && header.size() > 1 && equalsHeader(cells)) {
-            throw row.createError("the header is repeated");
-        }
-        if (cells.getCount() < minCellCount) {
-            throw row.createError(
-                    "expected %d cells like the header, but found %d".formatted(header.size(), cells.getCount()));
-        }
-        for (int index = columnIndexes.size() == minCellCount ? minCellCount : 1; index < cells.getCount(); index++) {
-            if ((index >= header.size() || header.get(index).isBlank())
-                    && !cells.getText(index).isBlank()) {
-                throw row.createError("cell %d has a value, but the header %s has no name for it; see the options of %s"
-                        .formatted(index + 1, describeHeader(), TextOptions.DECLARATION_FILE_NAME));
-            }
+        String defect = validator.findDefect(cells);
+        if (defect != null) {
+            throw row.createError(defect);
         }
         if (hasRowNumbers) {
             hasRowNumbers = isNextRowNumber(cells.getText(0));
         }
         rowCount++;
         return row;
-    }
-
-    private boolean equalsHeader(Cells cells) {
-        String name = header.getFirst();
-        byte firstByte = cells.getFirstByte(0);
-        // Comparing a visible ASCII character spares most rows the decoding.
-        if (firstByte > '"' && (name.isEmpty() || name.charAt(0) != firstByte)) {
-            return false;
-        }
-        return cells.getText(0).equals(name) && cells.getTexts().equals(header);
     }
 
     @Override
@@ -232,7 +231,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         if (start < end && data[start] == '"') {
             start++;
             end--;
-            if (ByteScanner.findByte(data, start, end, '"') < end) {
+            if (start == end || ByteScanner.findByte(data, start, end, '"') < end) {
                 return false;
             }
         }
@@ -262,13 +261,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 });
     }
 
-    private String describeHeader() {
-        return Texts.truncate(header.toString(), 300, "...");
-    }
-
     /** {@code 12E3} may be a code. Spreadsheets save with semicolons where {@code 1.234} means 1234. */
     private boolean isAmbiguousNumber(String text) {
-        return (mayGroupDigits && GROUPED_DIGITS.matcher(text).matches())
+        return (mayGroupDigits && DigitGrouping.GROUPED_DIGITS.matcher(text).matches())
                 || ((text.indexOf('e') > 0 || text.indexOf('E') > 0)
                         && CODE_WITH_LETTER_E.matcher(text).matches());
     }
@@ -284,6 +279,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         public void describeFields(Function<String, TypeInference> inferences) {
             columnIndexes.forEach((name, index) -> {
                 String text = cells.getText(index).strip();
+                digitGrouping.addCell(name, text);
                 if (isAmbiguousNumber(text)) {
                     inferences.apply(name).addKind(TypeInference.Kind.TEXT);
                 } else if (!text.isEmpty() && !nullValues.contains(text)) {
@@ -311,7 +307,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         @Override
         public Optional<Value> findValue(TextColumn column) {
             Integer index = columnIndexes.get(column.name());
-            return index == null ? Optional.empty() : Optional.of(parseCell(column, cells.getText(index)));
+            return index == null ? Optional.empty() : Optional.of(parseCell(column, index));
         }
 
         @Override
@@ -324,15 +320,21 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return file.createError(cells.offset(), cause);
         }
 
-        private Value parseCell(TextColumn column, String cell) {
-            String text = column.type() instanceof VarcharType ? cell : cell.strip();
-            if (text.isEmpty() || nullValues.contains(text)) {
+        private Value parseCell(TextColumn column, int index) {
+            String cell = cells.getText(index);
+            boolean isText = column.type() instanceof VarcharType || column.type() == SimpleType.UNKNOWN;
+            String text = isText ? cell : cell.strip();
+            if (nullValues.contains(text)
+                    || (text.isEmpty() && (!isText || quotesEveryCell || !cells.isQuoted(index)))) {
                 return Value.NULL;
+            }
+            if (column.type() == SimpleType.UNKNOWN && isAmbiguousNumber(text)) {
+                return Value.of(text);
             }
             boolean ambiguous = column.inferred() && Types.isNumeric(column.type()) && isAmbiguousNumber(text);
             return column.parseValue(column.type(), text)
                     .filter(_ -> !ambiguous)
-                    .orElseThrow(() -> createError(column.describeMismatch(cell)));
+                    .orElseThrow(() -> createError(column.describeMismatch(column.type(), cell)));
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.bobbin.core.error.BobbinException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,12 +117,11 @@ final class CsvTokenizer {
                 return null;
             }
             if (index == data.length && state == QUOTED) {
-                throw file.createError(file.getOffset(), "a quote is still open at the end of the file");
+                throw createQuoteError("a quote is still open at the end of the file", index);
             }
             state = index == data.length ? ROW_START : getNextState(state, data[index]);
             if (state == INVALID) {
-                throw file.createError(
-                        file.getOffset(), "cell %d has text after its closing quote".formatted(cellCount + 1));
+                throw createQuoteError("cell %d has text after its closing quote".formatted(cellCount + 1), index);
             }
             if (state >= CELL_START) {
                 if (++cellCount == bounds.length) {
@@ -134,6 +134,18 @@ final class CsvTokenizer {
         long offset = file.getOffset();
         file.consumeRow(Math.min(data.length, crlf ? index + 1 : index));
         return new Cells(data, Arrays.copyOf(bounds, cellCount + 1), offset);
+    }
+
+    /** @param end the index in the buffer up to which the row was parsed */
+    private BobbinException createQuoteError(String cause, int end) {
+        boolean hasBackslashEscape =
+                new String(file.getBuffer(), file.getPosition(), end - file.getPosition(), UTF_8).contains("\\\"");
+        return file.createError(
+                file.getOffset(),
+                hasBackslashEscape
+                        ? cause
+                                + "; a quote in a value must be doubled, not escaped with a backslash (in Spark, set the option escape to a quote)"
+                        : cause);
     }
 
     /**
@@ -154,6 +166,29 @@ final class CsvTokenizer {
         /** Returns whether the line has only spaces, not even a pair of quotes. */
         boolean isBlankLine() {
             return getCount() == 1 && findStart(0) == bounds[1];
+        }
+
+        boolean isQuoted(int index) {
+            int start = findStart(index);
+            return start < bounds[index + 1] && data[start] == '"';
+        }
+
+        boolean startsWithByteOrderMark() {
+            int start = bounds[0] + 1;
+            int end = start + TextFile.BYTE_ORDER_MARK.length;
+            return end <= bounds[1]
+                    && data[start] == TextFile.BYTE_ORDER_MARK[0]
+                    && Arrays.equals(data, start, end, TextFile.BYTE_ORDER_MARK, 0, end - start);
+        }
+
+        boolean hasLineBreak() {
+            int end = bounds[getCount()];
+            return ByteScanner.findLineBreakOr(data, bounds[0] + 1, end, '\n') < end;
+        }
+
+        /** Returns the row as the file has it, without the final line break. */
+        String getSourceText() {
+            return new String(data, bounds[0] + 1, getSizeBytes() - 1, UTF_8);
         }
 
         String getText(int index) {

@@ -2,14 +2,17 @@ package dev.bobbin.connectors.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Utf8;
 import com.google.common.collect.AbstractIterator;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.VectorBuilder;
 import java.util.ArrayList;
@@ -186,7 +189,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
     @Override
     public BiPredicate<TextRecord, VectorBuilder> createCanonicalAppender(TextColumn column) {
         CanonicalParser valueParser = new CanonicalParser(column);
-        boolean acceptsStrings = !Types.isNumeric(column.type());
+        boolean acceptsStrings = !Types.isNumeric(column.type()) && column.type() != SimpleType.BOOLEAN;
         return (row, builder) -> ((Row) row).appendField(column.name(), valueParser, acceptsStrings, builder);
     }
 
@@ -312,7 +315,9 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             }
             if (type instanceof MapType map && value instanceof JsonValue.Members(Map<String, JsonValue> members)) {
                 return new Value.MapValue(
-                        members.keySet().stream().<Value>map(Value::of).toList(),
+                        members.keySet().stream()
+                                .<Value>map(key -> Value.of(requireWellFormed(column, key)))
+                                .toList(),
                         toValues(column, map.valueType(), members.values()));
             }
             if (type instanceof RowType row && value instanceof JsonValue.Members(Map<String, JsonValue> members)) {
@@ -327,16 +332,32 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
                     return new Value.RowValue(values);
                 }
             }
-            String text = value.toText();
+            String text = requireWellFormed(column, value.toText());
+            boolean isString = value instanceof JsonValue.Scalar scalar && scalar.token() == JsonToken.VALUE_STRING;
+            if (type == SimpleType.UNKNOWN) {
+                TypeInference inference = new TypeInference();
+                describeValue(value, inference);
+                if (inference.getType(true) instanceof VarcharType) {
+                    return Value.of(text);
+                }
+                throw createError(column.describeMismatch(type, text));
+            }
             // A string such as "8471.30" among numbers may be a code.
-            boolean mayBeCode = column.inferred()
-                    && Types.isNumeric(type)
-                    && !Types.isIntegral(type)
-                    && value instanceof JsonValue.Scalar scalar
-                    && scalar.token() == JsonToken.VALUE_STRING;
+            boolean mayBeCode = column.inferred() && isString && (Types.isNumeric(type) || type == SimpleType.BOOLEAN);
             return column.parseValue(type, text)
                     .filter(_ -> !mayBeCode)
-                    .orElseThrow(() -> createError(column.describeMismatch(text)));
+                    .orElseThrow(() -> createError(column.describeMismatch(type, text)));
+        }
+
+        /** A JSON escape can spell half of a surrogate pair, which UTF-8 cannot encode. */
+        private String requireWellFormed(TextColumn column, String text) {
+            try {
+                var _ = Utf8.encodedLength(text);
+                return text;
+            } catch (IllegalArgumentException _) {
+                throw createError("a string in column %s has an unpaired surrogate escape, which is not valid Unicode"
+                        .formatted(column.name()));
+            }
         }
 
         private List<Value> toValues(TextColumn column, Type type, Collection<JsonValue> values) {

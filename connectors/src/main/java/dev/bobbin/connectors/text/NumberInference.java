@@ -18,6 +18,9 @@ final class NumberInference {
     /** The distinct fractions that may be codes, up to {@link #MAX_TRACKED_FRACTION_COUNT}. */
     private final Set<String> fractions = new HashSet<>();
 
+    /** Likewise, the distinct integers. */
+    private final Set<String> integers = new HashSet<>();
+
     private boolean fitsDouble = true;
     private int maxIntegerDigitCount;
     private int maxScale;
@@ -33,7 +36,9 @@ final class NumberInference {
         if (mayBeCode && number.notation() == NumberText.Notation.FRACTION) {
             minScale = Math.min(minScale, number.scale());
             paddedScale = Math.max(paddedScale, number.isPadded() ? number.scale() : 1);
-            trackFraction(number.text());
+            trackSpelling(fractions, number.text());
+        } else if (mayBeCode && number.notation() == NumberText.Notation.INTEGER) {
+            trackSpelling(integers, number.text());
         }
     }
 
@@ -44,7 +49,8 @@ final class NumberInference {
         maxScale = Math.max(maxScale, other.maxScale);
         minScale = Math.min(minScale, other.minScale);
         paddedScale = Math.max(paddedScale, other.paddedScale);
-        other.fractions.forEach(this::trackFraction);
+        other.fractions.forEach(text -> trackSpelling(fractions, text));
+        other.integers.forEach(text -> trackSpelling(integers, text));
     }
 
     /** @param complete whether every row of the table was inspected */
@@ -70,9 +76,9 @@ final class NumberInference {
         return complete || fractions.isEmpty() ? TextColumn.ANY_SCALE : paddedScale;
     }
 
-    private void trackFraction(String text) {
-        if (fractions.size() < MAX_TRACKED_FRACTION_COUNT) {
-            fractions.add(text);
+    private static void trackSpelling(Set<String> spellings, String text) {
+        if (spellings.size() < MAX_TRACKED_FRACTION_COUNT) {
+            spellings.add(text);
         }
     }
 
@@ -82,6 +88,13 @@ final class NumberInference {
                                 .map(text -> new BigDecimal(text).stripTrailingZeros())
                                 .distinct()
                                 .count()
-                        == fractions.size();
+                        == fractions.size()
+                && fractions.stream().noneMatch(this::mayEqualAnInteger);
+    }
+
+    private boolean mayEqualAnInteger(String fraction) {
+        BigDecimal value = new BigDecimal(fraction).stripTrailingZeros();
+        return value.scale() <= 0
+                && (integers.size() == MAX_TRACKED_FRACTION_COUNT || integers.contains(value.toPlainString()));
     }
 }

@@ -79,6 +79,11 @@ record NumberText(String text, Notation notation, int integerDigitCount, int sca
                                         == 0));
     }
 
+    /** Returns whether this is an integer, with or without the {@code .0} that pandas appends in a column with a null. */
+    boolean isPlainInteger() {
+        return notation == Notation.INTEGER || (notation == Notation.FRACTION && text.endsWith(".0"));
+    }
+
     /** Returns whether the fraction ends in a zero that is not its only digit. */
     boolean isPadded() {
         return notation == Notation.FRACTION && scale > 1 && text.endsWith("0");

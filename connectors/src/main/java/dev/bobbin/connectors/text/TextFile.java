@@ -11,11 +11,9 @@ import dev.bobbin.connectors.storage.InputFile;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.thread.ThreadControl;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +27,12 @@ public final class TextFile implements AutoCloseable {
     static final int MAX_ROW_BYTES = 32 << 20;
 
     private static final int READ_BYTES = 128 * 1024;
-    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+    static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
     private final FileStorage storage;
     private final InputFile file;
     private @Nullable FileStream compressed;
-    private @Nullable InputStream decompressed;
+    private @Nullable GzipMembers decompressed;
 
     /** Is replaced rather than overwritten, so rows can refer to it. */
     private byte[] buffer = new byte[0];
@@ -52,6 +50,11 @@ public final class TextFile implements AutoCloseable {
 
     public static boolean isCompressed(FileEntry entry) {
         return entry.location().toLowerCase(Locale.ROOT).endsWith(GZIP_SUFFIX);
+    }
+
+    boolean hasTsvSuffix() {
+        String name = file.getEntry().location().toLowerCase(Locale.ROOT);
+        return name.endsWith(".tsv") || name.endsWith(".tsv" + GZIP_SUFFIX);
     }
 
     byte[] getBuffer() {
@@ -118,9 +121,9 @@ public final class TextFile implements AutoCloseable {
         try {
             if (decompressed == null) {
                 compressed = new FileStream(file);
-                decompressed = new GZIPInputStream(compressed, 8192);
+                decompressed = new GzipMembers(compressed);
             }
-            return decompressed.readNBytes(target, start, length);
+            return decompressed.readBytes(target, start, length);
         } catch (IOException e) {
             throw new BobbinException(
                     ConnectorErrorCode.FILE_CORRUPT,

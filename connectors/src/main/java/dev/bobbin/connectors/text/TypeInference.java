@@ -109,7 +109,13 @@ public final class TypeInference {
 
     /** @param complete whether every row of the table was inspected */
     public TextColumn toColumn(String name, boolean complete) {
-        return new TextColumn(name, getType(complete), true, numbers.getPaddedScale(complete));
+        Type type = getType(complete, complete ? VarcharType.VARCHAR : SimpleType.UNKNOWN);
+        return new TextColumn(name, type, true, numbers.getPaddedScale(complete));
+    }
+
+    /** Returns the SQL type, in which a column or field without values is {@code varchar}. */
+    public Type getType(boolean complete) {
+        return getType(complete, VarcharType.VARCHAR);
     }
 
     /** Returns the type of a column that has exactly the values {@code texts}. */
@@ -119,31 +125,35 @@ public final class TypeInference {
         return inference.getType(true);
     }
 
-    private Type getType(boolean complete) {
+    /** @param emptyType the type of a column or field without values */
+    private Type getType(boolean complete, Type emptyType) {
+        if (kinds.isEmpty()) {
+            return emptyType;
+        }
         return switch (kinds.size() == 1 ? Iterables.getOnlyElement(kinds) : Kind.TEXT) {
             case BOOLEAN -> SimpleType.BOOLEAN;
             case NUMBER -> numbers.getType(complete);
             case DATE -> SimpleType.DATE;
             case TIMESTAMP -> TextValues.INFERRED_TIMESTAMP;
             case TEXT -> VarcharType.VARCHAR;
-            case ARRAY -> new ArrayType(getElements().getType(complete));
-            case OBJECT -> getObjectType(complete);
+            case ARRAY -> new ArrayType(getElements().getType(complete, emptyType));
+            case OBJECT -> getObjectType(complete, emptyType);
         };
     }
 
-    private Type getObjectType(boolean complete) {
+    private Type getObjectType(boolean complete, Type emptyType) {
         if (fields.size() > MIN_MAP_KEY_COUNT
                 && (double) entryCount / objectCount < MAX_MAP_KEY_FRACTION * fields.size()) {
             convertToMap();
         }
         if (map) {
-            return new MapType(VarcharType.VARCHAR, getElements().getType(complete));
+            return new MapType(VarcharType.VARCHAR, getElements().getType(complete, emptyType));
         }
         return fields.isEmpty()
-                ? VarcharType.VARCHAR
+                ? emptyType
                 : new RowType(fields.entrySet().stream()
                         .map(field -> new RowType.Field(
-                                field.getKey(), field.getValue().getType(complete)))
+                                field.getKey(), field.getValue().getType(complete, emptyType)))
                         .toList());
     }
 

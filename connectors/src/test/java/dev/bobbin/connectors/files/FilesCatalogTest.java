@@ -131,6 +131,21 @@ class FilesCatalogTest {
     }
 
     @Test
+    void widensAnIntegerAndARealToADouble() throws IOException {
+        writeFile("a.parquet", "SELECT 1::INTEGER AS amount");
+        writeFile("b.parquet", "SELECT 0.5::FLOAT AS amount");
+        writeFile("c.parquet", "SELECT 0.1::DOUBLE AS amount");
+        assertThat(readColumn("amount")).containsExactly(Value.of(1.0), Value.of(0.5), Value.of(0.1));
+    }
+
+    @Test
+    void nullDirectoryIsNullInAColumnThatIsDeclaredAsANumber() throws IOException {
+        writeFile("k=NULL/a.parquet", "SELECT 1 AS id");
+        Files.writeString(root.resolve("s/t/_schema.json"), "{\"columns\": {\"k\": \"bigint\"}}");
+        assertThat(readColumn("k")).containsExactly(Value.NULL);
+    }
+
+    @Test
     void neverRoundsABigintThatIsADoubleInAnotherFile() throws IOException {
         Path file = writeFile("a.parquet", "SELECT 9007199254740993 AS id, 1::BIGINT AS small");
         writeFile("b.parquet", "SELECT 2::DOUBLE AS id, 0.5::DOUBLE AS small");

@@ -5,9 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.bobbin.connectors.Catalog;
 import dev.bobbin.connectors.Scans;
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import java.io.IOException;
@@ -19,17 +17,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TextFormatTest {
+class TextFormatTest extends TextTableFixture {
     private static final String CLEAN = "id,name,weight,day\n1,\"Smith, J\",2.5,2024-01-31\n2,,3,\n";
-
-    @TempDir
-    Path root;
 
     static List<String> listEquivalentCsvFiles() {
         return List.of(
@@ -103,7 +97,7 @@ class TextFormatTest {
             a.csv   | ,a,b~7,x,y~9,v,w | _col0 bigint, a varchar, b varchar | 7,x,y~9,v,w
             a.csv   | ,city~0,Leeds~1,~2,Ghent | city varchar | Leeds~NULL~Ghent
             a.csv   | ,0~0,5~1,6 | 0 bigint | 5~6
-            a.csv   | c~1~""~~2~~ | c bigint | 1~NULL~NULL~2
+            a.csv   | c~1~""~~2~~ | c bigint | 1~NULL~NULL~2~NULL
             a.csv   | depot,2024-01-01~x,5 | depot varchar, 2024-01-01 bigint | x,5
             a.csv   | Report~id,name~1,x | id bigint, name varchar | 1,x
             a.jsonl | {"c":12345678901234567.89} | c decimal(38,2) | 1234567890123456789
@@ -258,38 +252,5 @@ class TextFormatTest {
                                 Value.of("[true]"),
                                 new Value.RowValue(List.of(Value.of(1.5))),
                                 Value.of(2024)));
-    }
-
-    private Path writeFile(String name, String text) throws IOException {
-        Path file = root.resolve("s/t").resolve(name);
-        Files.createDirectories(file.getParent());
-        return Files.writeString(file, text);
-    }
-
-    private String formatRows() {
-        return readRows().stream()
-                .map(row -> row.stream().map(TextFormatTest::formatValue).collect(Collectors.joining(",")))
-                .collect(Collectors.joining("~"));
-    }
-
-    private static String formatValue(Value value) {
-        return switch (value) {
-            case Value.NullValue _ -> "NULL";
-            case Value.LongValue(long number) -> String.valueOf(number);
-            case Value.DoubleValue(double number) -> String.valueOf(number);
-            case Value.Int128Value number -> number.toBigInteger().toString();
-            default -> value.toString().replace("NULL", "'NULL'");
-        };
-    }
-
-    private String describeColumns() {
-        return Scans.describeColumns(Scans.getTable(Scans.createFilesCatalog(root), "s", "t"));
-    }
-
-    private List<List<Value>> readRows() {
-        Catalog catalog = Scans.createFilesCatalog(root);
-        Table table = Scans.getTable(catalog, "s", "t");
-        assertThat(table.getSample(table.getColumns()).rowCount()).isPositive();
-        return Scans.readRows(catalog, table);
     }
 }

@@ -48,6 +48,8 @@ class RowRangeTest {
                             .append(cells.stream().map(RowRangeTest::quoteCell).collect(Collectors.joining(",")));
                     expected.add(cells.stream().<Value>map(Value::of).toList());
                 }
+                text.append(lineEnd.repeat(4));
+                expected.addAll(Collections.nCopies(names.size() == 1 ? 3 : 0, List.of(Value.NULL)));
                 assertThat(readRanges(text, names, random, (file, range) -> new CsvRecords(file, OPTIONS, range)))
                         .isEqualTo(expected);
             }

@@ -1,0 +1,36 @@
+package dev.bobbin.connectors.text;
+
+import com.google.common.collect.Sets;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Collects the evidence in the cells of a CSV file that the point in {@code 1.234} groups digits. */
+final class DigitGrouping {
+    static final Pattern GROUPED_DIGITS = Pattern.compile("[+-]?[1-9]\\d{0,2}\\.\\d{3}");
+
+    /** Matches {@code 12,5}, {@code 1.234,50 €} and {@code 1.234.567}, but not {@code 1,234}. */
+    private static final Pattern DECIMAL_COMMA_NUMBER = Pattern.compile(
+            "(?:\\p{Sc} ?)?[+-]?(?![1-9]\\d{0,2},\\d{3}(?!\\d))"
+                    + "(?:(?:\\d{1,18}|\\d{1,3}(?:\\.\\d{3}){1,5}),\\d{1,18}|[1-9]\\d{0,2}(?:\\.\\d{3}){2})(?:\\h?[%\\p{Sc}])?");
+
+    private final Set<String> groupedColumns = new HashSet<>();
+    private final Set<String> fractionColumns = new HashSet<>();
+    private boolean hasDecimalComma;
+
+    void addCell(String column, String text) {
+        if (fractionColumns.contains(column) || (text.indexOf('.') < 0 && text.indexOf(',') < 0)) {
+            return;
+        }
+        if (NumberText.parse(text) != null) {
+            (GROUPED_DIGITS.matcher(text).matches() ? groupedColumns : fractionColumns).add(column);
+        } else if (!hasDecimalComma) {
+            hasDecimalComma = DECIMAL_COMMA_NUMBER.matcher(text).matches();
+        }
+    }
+
+    /** Returns the columns in which every point may group digits, if the file has a number with a decimal comma. */
+    Set<String> getAmbiguousColumns() {
+        return hasDecimalComma ? Sets.difference(groupedColumns, fractionColumns) : Set.of();
+    }
+}

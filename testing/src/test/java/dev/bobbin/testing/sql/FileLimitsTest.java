@@ -1,0 +1,42 @@
+package dev.bobbin.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.connectors.registry.CatalogLoader;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The known issues of CSV tables. */
+class FileLimitsTest {
+    @TempDir
+    Path root;
+
+    @Test
+    @ExpectedFailure("csv-row-of-nulls-skipped")
+    void readsBackARowWhoseCellsAreAllNull() throws IOException {
+        assertThat(queryCsv("a,b\n1,x\n,\n2,y\n", "SELECT * FROM t").rows()).hasSize(3);
+    }
+
+    @Test
+    @ExpectedFailure("csv-totals-row-is-data")
+    void doesNotSumATotalsRow() throws IOException {
+        assertThat(queryCsv("name,amount\nAnn,1\nBob,2\nTotal,3\n", "SELECT sum(amount) FROM t")
+                        .rows())
+                .noneMatch(row -> row.get(0).asLong() == 6);
+    }
+
+    private StatementOutcome queryCsv(String text, String sql) throws IOException {
+        Files.writeString(Files.createDirectories(root.resolve("s/t")).resolve("a.csv"), text);
+        Configuration configuration =
+                Configuration.of(Map.of("catalog.files.type", "files", "catalog.files.location", root.toString()));
+        try (LocalEngine engine = new LocalEngine(CatalogLoader.load(configuration), "files", "s")) {
+            return engine.execute(sql);
+        }
+    }
+}
