@@ -14,5 +14,6 @@
 - **Cost:** A drop, an expiry and an orphan removal list the catalog. The `iceberg` and JDBC types read each table's current metadata file
   once and cache a summary; a REST catalog gets one request for each table and view. The manifests of neighbors and of tables with imports
   are read each time.
+  On a local REST server and 4 loaded cores, `DROP TABLE` took 0.11 to 0.20 s beside one other table, and 0.76 to 1.09 s beside 501.
 - **Test:** `FileOwnershipTest.dropKeepsTheOtherTableInItsDirectory`, `dropAndExpiryKeepATableThatIsRegisteredUnderASecondName`,
   `repeatedCleanUpKeepsADroppedTableThatWasRegisteredAgain`.
