@@ -4,6 +4,7 @@ import dev.bobbin.connectors.scan.ColumnRange;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Where one file has the values of a table's column. */
 public sealed interface ColumnBinding {
@@ -17,13 +18,18 @@ public sealed interface ColumnBinding {
     /** The index of each row in the file. */
     record RowPosition(Column column) implements ColumnBinding {}
 
+    /**
+     * A {@code bigint} that is {@code base} plus {@code step} times the row's index in the file, unless the file stores a value.
+     */
+    record Inherited(Column column, @Nullable Stored stored, long base, long step) implements ColumnBinding {}
+
     /** Returns the range that the metadata gives for the column's values in {@code rowGroup}. */
     default ColumnRange getRange(ParquetFooter.RowGroup rowGroup) {
         return switch (this) {
             case Constant constant -> ColumnRange.of(constant.value());
             case Stored(Column column, ParquetField.Primitive field) ->
                 ChunkRanges.getRange(rowGroup.chunks().get(field.leafIndex()), field, column.type());
-            case Stored _, RowPosition _ -> ColumnRange.UNKNOWN;
+            case Stored _, RowPosition _, Inherited _ -> ColumnRange.UNKNOWN;
         };
     }
 
@@ -34,7 +40,7 @@ public sealed interface ColumnBinding {
             case Stored(Column _, ParquetField.Primitive field) ->
                 rowGroup.chunks().get(field.leafIndex()).nullCount();
             case Stored _ -> -1;
-            case RowPosition _ -> 0;
+            case RowPosition _, Inherited _ -> 0;
         };
     }
 
@@ -42,6 +48,8 @@ public sealed interface ColumnBinding {
     default long getMaxSizeBytes(ParquetFooter.RowGroup rowGroup) {
         return switch (this) {
             case Constant _, RowPosition _ -> 0;
+            case Inherited inherited ->
+                inherited.stored() == null ? 0 : inherited.stored().getMaxSizeBytes(rowGroup);
             case Stored(Column _, ParquetField.Primitive field) ->
                 rowGroup.chunks().get(field.leafIndex()).sizeBytes();
             case Stored _ -> rowGroup.getSizeBytes();

@@ -104,7 +104,7 @@ public final class RowGroupSource implements ColumnSource {
                 case ColumnBinding.Constant constant ->
                     ColumnSource.getRowLimit(
                             maxBytes, constant.value() instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0);
-                case ColumnBinding.RowPosition _ -> Batch.TARGET_ROW_COUNT;
+                case ColumnBinding.RowPosition _, ColumnBinding.Inherited _ -> Batch.TARGET_ROW_COUNT;
                 case ColumnBinding.Stored stored ->
                     canStayUnopened(column, stored, maxBytes)
                             ? Batch.TARGET_ROW_COUNT
@@ -139,11 +139,26 @@ public final class RowGroupSource implements ColumnSource {
                 yield new ConstantVector(count, value);
             }
             case ColumnBinding.RowPosition _ -> getRowPositions(rows, count);
+            case ColumnBinding.Inherited inherited -> readInherited(column, inherited, rows, count);
             case ColumnBinding.Stored stored -> readStored(column, stored, rows, count);
         };
     }
 
-    private Vector getRowPositions(int @Nullable [] rows, int count) {
+    private Vector readInherited(int column, ColumnBinding.Inherited binding, int @Nullable [] rows, int count) {
+        LongVector result = getRowPositions(rows, count);
+        long[] values = result.values();
+        LongVector stored = binding.stored() == null
+                ? null
+                : (LongVector) readStored(column, binding.stored(), rows, count).flatten();
+        for (int i = 0; i < count; i++) {
+            values[i] = stored == null || stored.isNull(i)
+                    ? binding.base() + binding.step() * values[i]
+                    : stored.values()[i];
+        }
+        return result;
+    }
+
+    private LongVector getRowPositions(int @Nullable [] rows, int count) {
         long[] positions = new long[count];
         for (int i = 0; i < count; i++) {
             positions[i] = rowGroup.firstRow() + batchStart + (rows == null ? i : rows[i]);

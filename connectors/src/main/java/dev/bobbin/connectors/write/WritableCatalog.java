@@ -52,7 +52,8 @@ public interface WritableCatalog extends Catalog {
 
     /**
      * Begins a change of single rows. Its writers take three further columns: the {@link dev.bobbin.connectors.HiddenColumns#ROW_ID} of the row to
-     * delete, or nulls, and a boolean that says whether the leading columns are a row to add.
+     * delete, or nulls, and a boolean that says whether the leading columns are a row to add. The leading columns end with the
+     * table's {@link dev.bobbin.connectors.HiddenColumns#LINEAGE}, if it has any.
      */
     WritePlan beginRowChange(String key, RowChange change);
 

@@ -190,7 +190,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         visibility.createMarker(change.directory());
         return new WritePlan(
                 createHandle(key, change.table().name(), change),
-                TableDefinitions.describeColumns(table.schema()),
+                TableDefinitions.describeColumns(change.layout().getFileSchema()),
                 PartitionFields.toExpressions(table.spec()).stream()
                         .filter(expression -> !(expression instanceof Expression.Literal))
                         .toList(),
@@ -230,7 +230,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 new ChangeRows(
                         TableIdentity.of(name, base),
                         IcebergLocations.getWriteDirectory(base, key),
-                        FileLayout.of(base),
+                        FileLayout.ofReplacedRows(base),
                         change.kind(),
                         RowFilter.of((StoredTable) change.target(), filter)));
     }

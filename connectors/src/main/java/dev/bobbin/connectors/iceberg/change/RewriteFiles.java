@@ -51,7 +51,7 @@ public record RewriteFiles(
                 new RewriteFiles(
                         TableIdentity.of(name, base),
                         IcebergLocations.getWriteDirectory(base, key),
-                        FileLayout.of(base),
+                        FileLayout.ofReplacedRows(base),
                         filter,
                         thresholdBytes,
                         selected.computeDigest(locations)),

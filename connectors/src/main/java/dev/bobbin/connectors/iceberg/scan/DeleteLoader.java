@@ -203,7 +203,7 @@ final class DeleteLoader {
             Consumer<Batch> consumer) {
         ParquetFooter footer = footers.getFooter(storage, file, importId);
         List<ColumnBinding> bindings = fields.stream()
-                .map(new FieldBinder(footer.schema(), null, _ -> Optional.empty())::bind)
+                .map(new FieldBinder(footer.schema(), null, _ -> Optional.empty(), null)::bind)
                 .toList();
         if (!bindings.stream().allMatch(ColumnBinding.Stored.class::isInstance)) {
             throw new BobbinException(

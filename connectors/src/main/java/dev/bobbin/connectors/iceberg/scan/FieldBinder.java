@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 record FieldBinder(
         ParquetField.Struct fileSchema,
         @Nullable MappedFields nameMapping,
-        IntFunction<Optional<Value>> partitionValues) {
+        IntFunction<Optional<Value>> partitionValues,
+        IcebergSplit.@Nullable Lineage lineage) {
     /** No SQL name equals this, because names are in lower case. */
     private static final String UNMATCHED_NAME = "UNMATCHED";
 
@@ -34,9 +35,17 @@ record FieldBinder(
         if (field.fieldId() == MetadataColumns.ROW_POSITION.fieldId()) {
             return new ColumnBinding.RowPosition(column);
         }
-        Optional<ParquetField> stored = findField(fileSchema, field, nameMapping);
-        if (stored.isPresent()) {
-            return new ColumnBinding.Stored(column, renameField(stored.get(), field, nameMapping));
+        ColumnBinding.Stored stored = findField(fileSchema, field, nameMapping)
+                .map(found -> new ColumnBinding.Stored(column, renameField(found, field, nameMapping)))
+                .orElse(null);
+        if (lineage != null && field.fieldId() == MetadataColumns.ROW_ID.fieldId()) {
+            return new ColumnBinding.Inherited(column, stored, lineage.firstRowId(), 1);
+        }
+        if (lineage != null && field.fieldId() == MetadataColumns.LAST_UPDATED_SEQUENCE_NUMBER.fieldId()) {
+            return new ColumnBinding.Inherited(column, stored, lineage.sequenceNumber(), 0);
+        }
+        if (stored != null) {
+            return stored;
         }
         return new ColumnBinding.Constant(
                 column,

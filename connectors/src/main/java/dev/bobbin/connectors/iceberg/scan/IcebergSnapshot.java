@@ -10,6 +10,7 @@ import dev.bobbin.connectors.StoredTable;
 import dev.bobbin.connectors.TableContents;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.RowLineage;
 import dev.bobbin.connectors.iceberg.schema.SnapshotSchemas;
 import dev.bobbin.connectors.parquet.ColumnBinding;
 import dev.bobbin.connectors.parquet.FooterCache;
@@ -152,7 +153,11 @@ public final class IcebergSnapshot implements TableContents {
     /** A column of the table takes precedence over a hidden column of the same name. */
     @Override
     public List<Column> getHiddenColumns() {
-        return HiddenColumns.ROW_ID.stream()
+        return Stream.concat(
+                        RowLineage.isTracked(metadata.formatVersion(), schema)
+                                ? HiddenColumns.LINEAGE.stream()
+                                : Stream.empty(),
+                        HiddenColumns.ROW_ID.stream())
                 .filter(column -> IcebergTypes.getField(schema.asStruct(), column) == null)
                 .toList();
     }
@@ -184,7 +189,12 @@ public final class IcebergSnapshot implements TableContents {
                         Value.NULL,
                         Value.NULL)
                 : new ColumnStatistics(
-                        files.stream().mapToDouble(FileSplits::rowCount).max().orElse(0),
+                        column.equals(HiddenColumns.ROW_POSITION)
+                                ? files.stream()
+                                        .mapToDouble(FileSplits::rowCount)
+                                        .max()
+                                        .orElse(0)
+                                : getRowCount(),
                         0,
                         Long.BYTES,
                         Value.NULL,

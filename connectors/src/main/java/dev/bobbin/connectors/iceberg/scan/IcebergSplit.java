@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionValues by the ID of the source field, for identity partitions
  * @param omittedFieldIds the source fields whose values are too long for {@code partitionValues}
  * @param deletes null if there are too many
+ * @param lineage null if the file has no row IDs
  */
 public record IcebergSplit(
         FileEntry file,
@@ -25,7 +26,11 @@ public record IcebergSplit(
         long end,
         SortedMap<Integer, Value> partitionValues,
         List<Integer> omittedFieldIds,
-        @Nullable List<Delete> deletes) {
+        @Nullable List<Delete> deletes,
+        @Nullable Lineage lineage) {
+    /** What the rows of the file inherit from its manifest. */
+    record Lineage(long firstRowId, long sequenceNumber) {}
+
     /** A delete file that applies to the data file. */
     @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
     sealed interface Delete {}

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.scan;
 
 import dev.bobbin.connectors.HiddenColumns;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.RowLineage;
 import dev.bobbin.connectors.parquet.ParquetFooter;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
@@ -74,12 +75,16 @@ public record SnapshotDescriptor(
         Types.NestedField field = IcebergTypes.getField(getSchema().asStruct(), column);
         return field != null
                 ? field
-                : Types.NestedField.from(
-                                column.equals(HiddenColumns.PATH)
-                                        ? MetadataColumns.FILE_PATH
-                                        : MetadataColumns.ROW_POSITION)
+                : Types.NestedField.from(getMetadataField(column))
                         .withName(column.name())
                         .build();
+    }
+
+    private static Types.NestedField getMetadataField(Column hidden) {
+        if (HiddenColumns.LINEAGE.contains(hidden)) {
+            return RowLineage.FIELDS.get(HiddenColumns.LINEAGE.indexOf(hidden));
+        }
+        return hidden.equals(HiddenColumns.PATH) ? MetadataColumns.FILE_PATH : MetadataColumns.ROW_POSITION;
     }
 
     Types.NestedField getEqualityField(int id) {
@@ -90,12 +95,16 @@ public record SnapshotDescriptor(
                 .orElseThrow(() -> IcebergTypes.createUnsupportedError("equality deletes on nested fields"));
     }
 
-    FieldBinder createBinder(ParquetFooter footer, IntFunction<Optional<Value>> partitionValues) {
+    FieldBinder createBinder(
+            ParquetFooter footer,
+            IntFunction<Optional<Value>> partitionValues,
+            IcebergSplit.@Nullable Lineage lineage) {
         return new FieldBinder(
                 footer.schema(),
                 nameMappingJson == null
                         ? null
                         : NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
-                partitionValues);
+                partitionValues,
+                lineage);
     }
 }

@@ -54,7 +54,10 @@ final class SplitPlanner {
                     end,
                     partitionValues,
                     omittedFieldIds,
-                    deletes));
+                    deletes,
+                    file.firstRowId() == null
+                            ? null
+                            : new IcebergSplit.Lineage(file.firstRowId(), file.dataSequenceNumber())));
         }
         return splits;
     }

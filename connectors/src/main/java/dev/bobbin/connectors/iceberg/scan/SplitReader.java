@@ -100,7 +100,8 @@ public final class SplitReader {
                 id -> split.omittedFieldIds().contains(id)
                         ? Optional.ofNullable(
                                 readPartitionValues(snapshot, split.file()).get(id))
-                        : split.findConstant(id));
+                        : split.findConstant(id),
+                split.lineage());
     }
 
     /** Only an imported file, which lacks its partition columns, needs this. */

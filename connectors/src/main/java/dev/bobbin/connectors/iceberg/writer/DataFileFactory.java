@@ -28,7 +28,7 @@ final class DataFileFactory {
     DataFileFactory(FileStorage storage, String directory, FileLayout layout) {
         this.storage = storage;
         schema = layout.getSchema();
-        fields = toDefinitions(schema.columns());
+        fields = toDefinitions(layout.getFileSchema().columns());
         metrics = MetricsConfig.from(layout.properties(), schema, SortOrder.unsorted());
         encoder = layout.createPageEncoder();
         locationPrefix = directory + "/" + UUID.randomUUID();
@@ -65,6 +65,8 @@ final class DataFileFactory {
 
     WrittenFile describeFile(String location, List<Value> partition, ParquetWriter.Summary summary) {
         List<ColumnMetrics> columns = summary.leaves().stream()
+                // The lineage gets no metrics, because its NULLs stand for inherited values.
+                .filter(leaf -> schema.findField(leaf.getFieldId()) != null)
                 .map(leaf ->
                         ColumnMetrics.of(schema, MetricsUtil.metricsMode(schema, metrics, leaf.getFieldId()), leaf))
                 .toList();

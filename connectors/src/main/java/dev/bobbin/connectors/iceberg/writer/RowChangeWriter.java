@@ -54,7 +54,8 @@ public final class RowChangeWriter implements TableWriter {
         factory = new DataFileFactory(storage, directory, layout);
         pendingFiles = new PendingFiles(memoryLimitBytes / 8);
         positionLimitBytes = memoryLimitBytes / 8;
-        dataColumns = IntStream.range(0, layout.getSchema().columns().size()).toArray();
+        dataColumns =
+                IntStream.range(0, layout.getFileSchema().columns().size()).toArray();
     }
 
     public static BobbinException createMultipleMatchesError() {

@@ -329,7 +329,7 @@ class IcebergWriterTest {
 
     private static FileLayout getLayout(WritePlan plan, Map<String, String> properties) {
         FileLayout layout = getChange(plan).layout();
-        return new FileLayout(layout.schemaJson(), layout.specJson(), properties);
+        return new FileLayout(layout.schemaJson(), layout.specJson(), properties, false);
     }
 
     /** Every second batch is dictionary-encoded, over values in reverse order. */

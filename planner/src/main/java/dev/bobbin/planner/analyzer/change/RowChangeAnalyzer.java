@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 /** Turns DELETE, UPDATE and MERGE into a query of the rows to delete and to add. */
 public final class RowChangeAnalyzer {
     /**
-     * @param rows the table's columns of the row to add, the row ID of the row to delete, and whether there is a row to add
+     * @param rows the table's columns and the lineage of the row to add, the row ID of the row to delete, and whether there is a row to add
      * @param filter over the indexes of the table's columns; it is true for at least the rows that the statement matches
      * @param isFilterExact whether {@code filter} is the statement's whole condition
      * @param hasJoin whether a join may scatter the rows of one file over many tasks
@@ -66,10 +66,22 @@ public final class RowChangeAnalyzer {
         return table;
     }
 
-    /** Returns all rows of {@code source}. */
+    /** Returns all rows of {@code source}, with their lineage. */
     public static Relation analyzeScan(TableName name, Table source, AnalysisContext context) {
         Relation scan = RelationAnalyzer.scanTable(name, source, context);
-        return new Relation(PlanBuilder.retainColumns(scan.node(), scan.getSymbols()), scan.fields());
+        List<Field> fields = Stream.concat(scan.fields().stream(), getLineage(source, scan).stream())
+                .toList();
+        return new Relation(
+                PlanBuilder.retainColumns(
+                        scan.node(), fields.stream().map(Field::symbol).toList()),
+                fields);
+    }
+
+    private static List<Field> getLineage(Table table, Relation scan) {
+        return scan.hiddenFields()
+                .subList(
+                        0,
+                        table.getHiddenColumns().containsAll(HiddenColumns.LINEAGE) ? HiddenColumns.LINEAGE.size() : 0);
     }
 
     public Result analyzeDelete(Optional<? extends Node> where) {
@@ -228,19 +240,28 @@ public final class RowChangeAnalyzer {
 
     private List<Expression> createAction(List<Expression> values, boolean deletesRow, boolean addsRow) {
         List<Expression> action = new ArrayList<>(values);
+        List<Field> lineage = getLineage(table, target);
+        if (!lineage.isEmpty()) {
+            // An updated row keeps its ID, and inherits the sequence number of this commit.
+            Expression inherited = ExpressionFactory.createNull(SimpleType.BIGINT);
+            action.addAll(List.of(deletesRow && addsRow ? lineage.getFirst().symbol() : inherited, inherited));
+        }
         getRowId().forEach(symbol -> action.add(deletesRow ? symbol : ExpressionFactory.createNull(symbol.type())));
         action.add(createBoolean(addsRow));
         return action;
     }
 
     private List<ColumnReference> getRowId() {
-        if (!table.getHiddenColumns().equals(HiddenColumns.ROW_ID)) {
+        if (!table.getHiddenColumns().containsAll(HiddenColumns.ROW_ID)) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
                     "The rows of '%s' cannot be changed, because it lacks the hidden columns $path and $row_position"
                             .formatted(table.getHandle()));
         }
-        return target.hiddenFields().stream().map(Field::symbol).toList();
+        return target.hiddenFields().stream()
+                .skip(getLineage(table, target).size())
+                .map(Field::symbol)
+                .toList();
     }
 
     private List<Expression> createNulls() {
