@@ -5,7 +5,6 @@ import static dev.bobbin.core.type.SimpleType.DOUBLE;
 import static dev.bobbin.functions.kernel.Errors.createOutOfRangeError;
 
 import dev.bobbin.core.type.DecimalType;
-import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
@@ -29,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sum or average of integers, decimals or intervals. A group's sum is {@code wraps * 2^128 + carry * 2^64 + word} with
  * signed parts, so rows touch one long until it overflows. The state of an average, or of a sum that can exceed 128 bits,
- * is the low 128 bits of the sum, the count and the wraps. The state of any other sum is its value.
+ * is the low 128 bits of the sum, the count and the wraps. The state of any other sum is its value in 128 bits, so
+ * that only the result can overflow.
  */
 final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumulator {
     private static final int MAX_PACKED_GROUP_COUNT = 64;
@@ -59,7 +59,7 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
     static AggregateFunction createSum(Type valueType, Type resultType) {
         return valueType instanceof DecimalType decimal && decimal.precision() > MAX_PRECISION_WITHOUT_WRAPS
                 ? createWithRowState(resultType, false)
-                : new BoundAggregate(resultType, () -> new ExactSumAccumulator(resultType, false, false));
+                : new BoundAggregate(getWideType(resultType), () -> new ExactSumAccumulator(resultType, false, false));
     }
 
     static AggregateFunction createAverage(Type resultType) {
@@ -67,10 +67,13 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
     }
 
     private static AggregateFunction createWithRowState(Type resultType, boolean averages) {
-        Type sumType = new DecimalType(DecimalType.MAX_PRECISION, Decimals.getScale(resultType));
         return new BoundAggregate(
-                RowType.of(List.of(sumType, BIGINT, BIGINT)),
+                RowType.of(List.of(getWideType(resultType), BIGINT, BIGINT)),
                 () -> new ExactSumAccumulator(resultType, averages, true));
+    }
+
+    private static Type getWideType(Type resultType) {
+        return new DecimalType(DecimalType.MAX_PRECISION, Decimals.getScale(resultType));
     }
 
     @Override
@@ -228,7 +231,7 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
             return null;
         }
         FlatVector values = arguments.getColumn(0).flatten();
-        return resultType.getRepresentation() == Representation.INT128 && values instanceof LongVector longs
+        return values instanceof LongVector longs
                 ? new Int128Vector(longs.size(), null, longs.values(), longs.nulls())
                 : values;
     }
@@ -236,7 +239,7 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
     @Override
     public Vector getStates(int firstGroupId, int count) {
         if (!hasRowState) {
-            return getSums(firstGroupId, count);
+            return getNullableSums(firstGroupId, count);
         }
         long[] counts = new long[count];
         long[] excesses = new long[count];
@@ -292,7 +295,7 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
         }
     }
 
-    private Vector getSums(int firstGroupId, int count) {
+    private Int128Vector getNullableSums(int firstGroupId, int count) {
         boolean[] nulls = null;
         for (int i = 0; i < count; i++) {
             if (states[2 * (firstGroupId + i) + 1] == 0) {
@@ -300,7 +303,11 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
                 nulls[i] = true;
             }
         }
-        Int128Vector sums = getWideSums(firstGroupId, count, nulls);
+        return getWideSums(firstGroupId, count, nulls);
+    }
+
+    private Vector getSums(int firstGroupId, int count) {
+        Int128Vector sums = getNullableSums(firstGroupId, count);
         if (resultType instanceof DecimalType) {
             return sums;
         }
@@ -309,7 +316,7 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
                         >= Long.SIZE - Integers.getUnusedBitCount(resultType)) {
             throw createOutOfRangeError("%s addition overflow in sum", resultType);
         }
-        return new LongVector(count, sums.low(), nulls);
+        return new LongVector(count, sums.low(), sums.nulls());
     }
 
     private Int128Vector getWideSums(int firstGroupId, int count, boolean @Nullable [] nulls) {

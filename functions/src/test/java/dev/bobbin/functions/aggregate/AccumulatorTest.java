@@ -76,6 +76,20 @@ class AccumulatorTest {
                 Aggregation.of("approx_distinct", BIGINT));
     }
 
+    @Test
+    void partialIntegerSumsMayExceed64Bits() {
+        AggregateFunction function = FunctionRegistry.getAggregate("sum", List.of(BIGINT));
+        Accumulator total = function.createAccumulator();
+        total.ensureGroupCount(1);
+        for (long value : new long[] {Long.MAX_VALUE, -Long.MAX_VALUE}) {
+            Accumulator partial = function.createAccumulator();
+            partial.ensureGroupCount(1);
+            partial.add(new int[2], new Batch(2, Vector.of(BIGINT, List.of(Value.of(value), Value.of(value)))));
+            total.merge(new int[1], partial.getStates(0, 1));
+        }
+        assertThat(total.getResults(0, 1).getValue(0)).isEqualTo(Value.of(0));
+    }
+
     @ParameterizedTest
     @MethodSource("listAggregations")
     void mergedGroupsMatchSingleGroups(Aggregation aggregation) {

@@ -22,6 +22,8 @@ import java.util.List;
 
 /** Aggregations in two steps: over fine groups, then over those results. The second step ignores nulls. */
 final class SplitAggregation {
+    private static final int BIGINT_PRECISION = 19;
+
     private final ColumnAllocator allocator;
     private final ComputeBuilder input;
     private final List<Aggregation> firstStep = new ArrayList<>();
@@ -92,6 +94,7 @@ final class SplitAggregation {
             case AggregateNames.COUNT, AggregateNames.COUNT_IF ->
                 Calls.coalesce(addSteps(aggregation, AggregateNames.SUM), Calls.bigint(0));
             case AggregateNames.AVG -> addAverage(aggregation);
+            case AggregateNames.SUM -> addSum(aggregation);
             default -> addSteps(aggregation, aggregation.name());
         };
         results.add(new Assignment(output, result));
@@ -112,6 +115,18 @@ final class SplitAggregation {
                 addSteps(count.withFilter(average.filter()), AggregateNames.SUM),
                 type instanceof DecimalType ? new DecimalType(DecimalType.MAX_SHORT_PRECISION, 0) : type);
         return new Call(Operators.DIVIDE, List.of(dividend, divisor), type);
+    }
+
+    /** Integers are summed as decimals, because the first step's sum may exceed 64 bits although the result does not. */
+    private Expression addSum(Aggregation sum) {
+        if (sum.output().type() != SimpleType.BIGINT) {
+            return addSteps(sum, AggregateNames.SUM);
+        }
+        Aggregation wideSum = new Aggregation(
+                allocator.allocate(new DecimalType(DecimalType.MAX_PRECISION, 0)),
+                AggregateNames.SUM,
+                List.of(input.add(Calls.cast(sum.arguments().getFirst(), new DecimalType(BIGINT_PRECISION, 0)))));
+        return Calls.cast(addSteps(wideSum.withFilter(sum.filter()), AggregateNames.SUM), SimpleType.BIGINT);
     }
 
     private ColumnReference addSteps(Aggregation aggregation, String secondName) {
