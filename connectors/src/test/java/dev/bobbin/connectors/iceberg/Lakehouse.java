@@ -188,7 +188,11 @@ public record Lakehouse(WritableCatalog catalog) {
 
     public Write prepareOptimize(String table) {
         Compaction compaction = catalog.beginOptimize(createKey(), getTable(table), Expression.TRUE, Long.MAX_VALUE);
-        List<Column> columns = compaction.source().getAllColumns().subList(0, compaction.write().columns().size());
-        return writeRows(compaction.write(), Scans.readRows(catalog, compaction.source(), ScanRequest.ofColumns(columns)));
+        List<Column> columns = compaction
+                .source()
+                .getAllColumns()
+                .subList(0, compaction.write().columns().size());
+        return writeRows(
+                compaction.write(), Scans.readRows(catalog, compaction.source(), ScanRequest.ofColumns(columns)));
     }
 }

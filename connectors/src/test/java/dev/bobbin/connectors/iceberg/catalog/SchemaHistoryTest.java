@@ -12,6 +12,7 @@ import dev.bobbin.connectors.write.TableAlteration;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -48,6 +49,17 @@ class SchemaHistoryTest extends SharedTableFixture {
         append("SELECT 2 AS id, 'b' AS name, 'c' AS title", "{}", "");
         assertThatThrownBy(() -> Scans.readRows(catalog, getTable()))
                 .hasMessageContaining("[name, title] of one data file all map to the field 'title'");
+    }
+
+    @Test
+    @ExpectedFailure("import-after-reused-name")
+    void readsAFileThatIsImportedAfterItsColumnWasAddedAgain() throws IOException {
+        importFirstFile();
+        alter(new TableAlteration.DropColumn(List.of("name"), false));
+        addColumn("name");
+        append("SELECT 2 AS id, 'b' AS name", "{}", "");
+        assertThat(Scans.readRows(catalog, getTable(), "name"))
+                .containsExactly(List.of(Value.NULL), List.of(Value.of("b")));
     }
 
     @Test
