@@ -9,11 +9,13 @@ import org.junit.jupiter.api.Test;
 class PartialSumTest {
     @Test
     @ExpectedFailure("wide-sum-fails-in-first-step")
-    void decimalSumBesideADistinctCountFailsOnlyIfItsResultOverflows() {
+    void decimalSumOverGroupingSetsFailsOnlyIfItsResultOverflows() {
         try (LocalEngine engine = LocalEngine.createWithTables(List.of())) {
             StatementOutcome outcome = engine.execute("""
-                    SELECT sum(v), count(DISTINCT x / 2)
-                    FROM (SELECT x, CAST(IF(x < 2, 9e37, -9e37) AS decimal(38)) v FROM UNNEST(sequence(0, 3)) t(x))""");
+                    SELECT sum(v)
+                    FROM (VALUES (1, 1, 9), (1, 1, 9), (1, 2, -9), (1, 2, -9), (2, 1, -9), (2, 1, -9), (2, 2, 9), (2, 2, 9)) t(a, b, x),
+                        LATERAL (VALUES x * DECIMAL '10000000000000000000000000000000000000') u(v)
+                    GROUP BY GROUPING SETS (a, b)""");
             assertThat(outcome.errorName()).isNotEqualTo("NUMERIC_VALUE_OUT_OF_RANGE");
         }
     }
