@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -126,7 +127,8 @@ public final class DemoCommand implements Callable<Integer> {
                 SqlSession.createSessionBuilder(deployment.getUri(), "demo")
                         .catalog("freight")
                         .schema("sf" + scale)
-                        .build());
+                        .build(),
+                Map.of());
         System.out.printf(
                 "%nRunning this query on freight.sf%d, and killing a worker once some tasks are saved:%n%n%s%n",
                 scale, QUERY.indent(4));

@@ -59,6 +59,7 @@ final class InteractiveShell {
     }
 
     private void executeAll(String line, Terminal terminal) {
+        session.resetCancellation();
         try {
             for (String sql : StatementSplitter.split(line).statements()) {
                 new ResultPrinter(format, terminal.writer(), new ProgressLine(System.err, true)).execute(session, sql);

@@ -58,9 +58,7 @@ final class ResultPrinter implements QueryListener {
 
     @Override
     public void onProgress(QueryStatusInfo status) {
-        if (output.checkError()) {
-            throw new CommandException("The output is closed");
-        }
+        flushOutput();
         if (rowCount == 0) {
             progress.update(status.getStats());
         }
@@ -101,7 +99,7 @@ final class ResultPrinter implements QueryListener {
         } else if (isQuery && format == Format.CSV && rowCount == 0) {
             printCsvHeader(columns);
         }
-        output.flush();
+        flushOutput();
         status.getWarnings().forEach(warning -> System.err.println("Warning: " + warning.getMessage()));
         if (status.getUpdateType() != null) {
             System.err.println(status.getUpdateType()
@@ -111,6 +109,13 @@ final class ResultPrinter implements QueryListener {
         } else if (format == Format.TABLE) {
             System.err.printf(
                     Locale.ROOT, "(%s, %.2f s, query %s)%n", formatRowCount(rowCount), elapsedSeconds, status.getId());
+        }
+    }
+
+    /** {@link PrintWriter} throws no exception, and reports a failed write only here. */
+    private void flushOutput() {
+        if (output.checkError()) {
+            throw new CommandException("The output is closed or cannot be written, so the result is incomplete");
         }
     }
 
@@ -146,7 +151,7 @@ final class ResultPrinter implements QueryListener {
         StringJoiner object = new StringJoiner(",", "{", "}");
         for (int index = 0; index < row.size(); index++) {
             object.add(Json.MAPPER.writeValueAsString(columns.get(index).getName()) + ":"
-                    + Json.MAPPER.writeValueAsString(ClientValues.toJson(row.get(index))));
+                    + ClientValues.formatJson(row.get(index)));
         }
         output.println(object);
     }

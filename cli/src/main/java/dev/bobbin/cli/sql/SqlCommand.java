@@ -71,9 +71,8 @@ public final class SqlCommand implements Callable<Integer> {
         ClientSession clientSession = SqlSession.createSessionBuilder(server.getServerUri(), server.getUser())
                 .catalog(catalog)
                 .schema(schema)
-                .properties(sessionProperties)
                 .build();
-        SqlSession session = new SqlSession(server.createHttpClient(), clientSession);
+        SqlSession session = new SqlSession(server.createHttpClient(), clientSession, sessionProperties);
         boolean terminal = System.console() != null;
         if (sql == null && file == null && terminal) {
             new InteractiveShell(session, format, Path.of(System.getProperty("user.home"), ".bobbin_history")).run();

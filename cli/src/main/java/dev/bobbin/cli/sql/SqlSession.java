@@ -1,10 +1,12 @@
 package dev.bobbin.cli.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.common.base.Ticker;
 import dev.bobbin.cli.support.CommandException;
 import dev.bobbin.cli.support.RequestFailures;
+import dev.bobbin.http.protocol.ProtocolHeaders;
 import io.airlift.units.Duration;
 import io.trino.client.ClientSession;
 import io.trino.client.QueryError;
@@ -12,14 +14,17 @@ import io.trino.client.QueryStatusInfo;
 import io.trino.client.StatementClient;
 import io.trino.client.StatementClientFactory;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import okhttp3.OkHttpClient;
+import okhttp3.Request;
 import org.jspecify.annotations.Nullable;
 
 /** Runs statements over the Trino client protocol, and carries the session state from one to the next. */
@@ -28,12 +33,17 @@ public final class SqlSession {
     private static final Set<String> CAPABILITIES = Set.of("PATH", "PARAMETRIC_DATETIME");
 
     private final OkHttpClient httpClient;
+    /** These are not in {@code session}, because the Trino client refuses a value beyond ASCII. */
+    private Map<String, String> properties;
+
     private ClientSession session;
     private volatile @Nullable StatementClient runningStatement;
+    private volatile boolean canceled;
 
-    public SqlSession(OkHttpClient httpClient, ClientSession session) {
+    public SqlSession(OkHttpClient httpClient, ClientSession session, Map<String, String> properties) {
         this.httpClient = httpClient;
         this.session = session;
+        this.properties = properties;
     }
 
     public static ClientSession.Builder createSessionBuilder(URI server, String user) {
@@ -52,13 +62,21 @@ public final class SqlSession {
      * @throws CommandException if it fails or is cancelled
      */
     public QueryStatusInfo execute(String sql, QueryListener listener) {
+        if (canceled) {
+            throw new CommandException("The remaining statements were cancelled");
+        }
         try (StatementClient statement = startStatement(sql, listener)) {
             runningStatement = statement;
+            if (canceled) {
+                // The cancel arrived during the POST. The statement has not started, because only a poll starts it.
+                statement.close();
+            }
             while (statement.isRunning()) {
                 QueryStatusInfo status = statement.currentStatusInfo();
                 listener.onProgress(status);
-                for (List<@Nullable Object> row : statement.currentRows()) {
-                    listener.onRow(status.getColumns(), row);
+                Iterator<List<@Nullable Object>> rows = statement.currentRows().iterator();
+                while (decodeNextRow(rows)) {
+                    listener.onRow(status.getColumns(), rows.next());
                 }
                 advanceStatement(statement);
             }
@@ -79,12 +97,17 @@ public final class SqlSession {
         }
     }
 
-    /** Cancels the running statement, from any thread. */
+    /** Cancels the running statement, and every later one until {@link #resetCancellation}. Any thread may call this. */
     public void cancel() {
+        canceled = true;
         StatementClient statement = runningStatement;
         if (statement != null) {
             statement.close();
         }
+    }
+
+    void resetCancellation() {
+        canceled = false;
     }
 
     public Optional<String> findSchema() {
@@ -92,15 +115,35 @@ public final class SqlSession {
     }
 
     private StatementClient startStatement(String sql, QueryListener listener) {
-        OkHttpClient client = httpClient
+        OkHttpClient.Builder builder = httpClient
                 .newBuilder()
-                .addInterceptor(new WaitReasonInterceptor(listener::onWait, Ticker.systemTicker()))
-                .build();
+                .addInterceptor(new WaitReasonInterceptor(listener::onWait, Ticker.systemTicker()));
+        builder.interceptors().addFirst(chain -> chain.proceed(addProperties(chain.request())));
+        OkHttpClient client = builder.build();
         try {
             return StatementClientFactory.newStatementClient(client, session, sql, Optional.of(CAPABILITIES));
         } catch (RuntimeException e) {
             throw convertException(e);
         }
+    }
+
+    private static boolean decodeNextRow(Iterator<?> rows) {
+        try {
+            return rows.hasNext();
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(
+                    "The Trino client cannot decode a value (%s). It reads no map whose keys are rows, arrays or maps; select map_entries of such a map"
+                            .formatted(e.getMessage()));
+        }
+    }
+
+    private Request addProperties(Request request) {
+        Request.Builder builder = request.newBuilder();
+        if (request.method().equals("POST")) {
+            properties.forEach((name, value) -> builder.addHeader(
+                    ProtocolHeaders.SESSION, URLEncoder.encode(name, UTF_8) + "=" + URLEncoder.encode(value, UTF_8)));
+        }
+        return builder.build();
     }
 
     private void advanceStatement(StatementClient statement) {
@@ -127,11 +170,9 @@ public final class SqlSession {
         if (statement.getStartedTransactionId() != null) {
             builder.transactionId(statement.getStartedTransactionId());
         }
-        session = builder.properties(updateEntries(
-                        session.getProperties(),
-                        statement.getSetSessionProperties(),
-                        statement.getResetSessionProperties()))
-                .preparedStatements(updateEntries(
+        properties =
+                updateEntries(properties, statement.getSetSessionProperties(), statement.getResetSessionProperties());
+        session = builder.preparedStatements(updateEntries(
                         session.getPreparedStatements(),
                         statement.getAddedPreparedStatements(),
                         statement.getDeallocatedPreparedStatements()))

@@ -1,0 +1,44 @@
+package dev.bobbin.cli.sql;
+
+import java.util.Set;
+
+/** Follows the tokens of a statement, to tell whether a semicolon is inside the {@code BEGIN ... END} of an inline function. */
+final class FunctionBodyTracker {
+    /** The tokens that a nested statement can follow. Elsewhere {@code BEGIN} is an identifier. */
+    private static final Set<String> STATEMENT_PREDECESSORS =
+            Set.of(";", ":", "BEGIN", "THEN", "ELSE", "DO", "LOOP", "REPEAT");
+    /** After {@code END}, these close a control statement instead of a block. */
+    private static final Set<String> CONTROL_KEYWORDS = Set.of("IF", "CASE", "LOOP", "WHILE", "REPEAT");
+
+    private String previousToken = "";
+    private boolean hasFunctionKeyword;
+    private boolean expectsBody;
+    private boolean followsClosingEnd;
+    private int blockDepth;
+
+    /** @param token in upper case, and not a comment */
+    void addToken(String token) {
+        if (followsClosingEnd && !CONTROL_KEYWORDS.contains(token)) {
+            blockDepth--;
+        }
+        followsClosingEnd =
+                blockDepth > 0 && token.equals("END") && (previousToken.equals(";") || previousToken.equals("BEGIN"));
+        switch (token) {
+            case "FUNCTION" -> hasFunctionKeyword = true;
+            case "RETURNS" -> expectsBody = hasFunctionKeyword && previousToken.equals(")");
+            case "RETURN" -> expectsBody = false;
+            case "BEGIN" -> {
+                if (expectsBody || (blockDepth > 0 && STATEMENT_PREDECESSORS.contains(previousToken))) {
+                    blockDepth++;
+                }
+                expectsBody = false;
+            }
+            default -> {}
+        }
+        previousToken = token;
+    }
+
+    boolean isInsideBlock() {
+        return blockDepth > 0;
+    }
+}
