@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.RSASSASigner;
@@ -144,6 +145,23 @@ class GatewaySecurityTest {
         SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), claims.build());
         token.sign(new RSASSASigner(key));
         return token.serialize();
+    }
+
+    @Test
+    void acceptsTheTypeOfAnAccessToken() throws JOSEException {
+        for (String type : List.of("JWT", "at+jwt", "application/at+jwt", "logout+jwt")) {
+            SignedJWT token = new SignedJWT(
+                    new JWSHeader.Builder(JWSAlgorithm.RS256)
+                            .type(new JOSEObjectType(type))
+                            .build(),
+                    createClaims().build());
+            token.sign(new RSASSASigner(signingKey));
+            assertThat(anonymous
+                            .withHeader("Authorization", "Bearer " + token.serialize())
+                            .getStatus("GET", "/api/v1/clusters"))
+                    .as(type)
+                    .isEqualTo(type.equals("logout+jwt") ? 401 : 200);
+        }
     }
 
     @Test

@@ -1,0 +1,7 @@
+# OAuth access tokens were refused
+
+- **Found by:** An independent tester of security.
+- **Symptom:** A valid JWT with `"typ": "at+jwt"` got status 401.
+- **Cause:** The library's default allows only `JWT` or no type.
+- **Fix:** The types of RFC 9068 are accepted too.
+- **Test:** `GatewaySecurityTest.acceptsTheTypeOfAnAccessToken`.
