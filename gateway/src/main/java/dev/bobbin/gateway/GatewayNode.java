@@ -4,6 +4,7 @@ import com.google.common.io.Closer;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.gateway.api.AdminApi;
 import dev.bobbin.gateway.api.ApiRoutes;
+import dev.bobbin.gateway.api.CommitLeaseRenewer;
 import dev.bobbin.gateway.api.PendingCancellations;
 import dev.bobbin.gateway.api.ProcedureCalls;
 import dev.bobbin.gateway.api.QueryApi;
@@ -89,9 +90,10 @@ public final class GatewayNode implements AutoCloseable {
 
         Routes routes = new Routes();
         QueryApi queryApi = new QueryApi(clusters, history, queue);
-        ProcedureCalls procedures = new ProcedureCalls(authenticator, dispatcher, queryApi);
+        ProcedureCalls procedures = new ProcedureCalls(authenticator, dispatcher, queryApi, clusters);
         PendingCancellations cancellations = new PendingCancellations(database, settings);
         components.register(cancellations::close);
+        components.register(new CommitLeaseRenewer(clusters, cancellations)::close);
         new StatementProxy(
                         configuration, authenticator, settings, dispatcher, queue, procedures, cancellations, registry)
                 .addTo(routes);

@@ -3,10 +3,12 @@ package dev.bobbin.coordinator.api;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.http.protocol.CommitLeaseToken;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator operations that the client protocol calls. Every method is thread-safe, returns at once, and is idempotent
@@ -20,8 +22,9 @@ public interface QueryService {
      * Logs a new query, which does not run until {@link #start}. A refusal is a {@code BobbinException}.
      *
      * @param session has the values of {@code now()} and the random seed, which the caller chooses
+     * @param gatewayWaitMillis the time that the statement has waited in a gateway, or null if none submitted it
      */
-    CompletableFuture<QueryStatus> register(String sql, Session session);
+    CompletableFuture<QueryStatus> register(String sql, Session session, @Nullable Long gatewayWaitMillis);
 
     /** Returns the query's status without counting as a client request, so that the caller can check the slug first. */
     CompletableFuture<QueryStatus> getStatus(QueryId queryId);
@@ -59,6 +62,9 @@ public interface QueryService {
      * {@code ADMINISTRATIVELY_KILLED}, the spooled result of a finished query is freed.
      */
     CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure);
+
+    /** Renews the lease without which no query of a gateway gets a permit to commit, and returns the next token. */
+    CompletableFuture<CommitLeaseToken> renewCommitLease(CommitLeaseToken token);
 
     /** Returns every query that has not expired, in the order of registration. */
     CompletableFuture<List<QueryStatus>> listQueries();

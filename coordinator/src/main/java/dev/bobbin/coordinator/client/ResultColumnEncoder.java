@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.client;
 
-import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.Column;
@@ -20,17 +19,14 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Encodes result columns with the type signatures from which clients choose their decoders. */
 final class ResultColumnEncoder {
-    private static final String PARAMETRIC_DATETIME = "PARAMETRIC_DATETIME";
-
     private final boolean parametricDatetime;
 
     private ResultColumnEncoder(boolean parametricDatetime) {
         this.parametricDatetime = parametricDatetime;
     }
 
-    static ArrayNode encodeColumns(List<Column> columns, Session session) {
-        ResultColumnEncoder encoder =
-                new ResultColumnEncoder(session.clientCapabilities().contains(PARAMETRIC_DATETIME));
+    static ArrayNode encodeColumns(List<Column> columns, boolean parametricDatetime) {
+        ResultColumnEncoder encoder = new ResultColumnEncoder(parametricDatetime);
         ArrayNode encoded = Json.MAPPER.createArrayNode();
         for (Column column : columns) {
             encoded.addObject()

@@ -25,9 +25,11 @@ import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.Json;
+import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SessionHeaders;
 import dev.bobbin.http.protocol.StatementResponse;
+import dev.bobbin.http.protocol.SubmissionTokens;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -44,10 +46,6 @@ final class StatementEndpoints {
     private static final int FILES_KEPT_WARNING_CODE = 0x7000_0000;
     private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(1);
     private static final int SLUG_LENGTH = 32;
-    /** With this token a poll starts the query and returns its ID, for {@code submit_query}. */
-    private static final long SUBMISSION_TOKEN = -2;
-    /** The last response of a submission, which like any last response has no rows. */
-    private static final long SUBMISSION_END_TOKEN = -1;
 
     private static final List<Column> SUBMISSION_COLUMNS = List.of(new Column("query_id", VarcharType.VARCHAR));
 
@@ -71,12 +69,17 @@ final class StatementEndpoints {
         try {
             Session session =
                     SessionHeaders.parseSession(call.getHeaders(), System.currentTimeMillis(), random.nextLong());
-            QueryStatus status = ServiceCalls.await(service.register(sql, session));
+            QueryStatus status = ServiceCalls.await(service.register(
+                    sql,
+                    session,
+                    call.findHeader(ProtocolHeaders.GATEWAY_WAIT_MILLIS)
+                            .map(Long::valueOf)
+                            .orElse(null)));
             return createResponse(call, status, status.state().name())
                     .continueAt(getPageUri(
                             call,
                             status,
-                            call.findHeader(ProtocolHeaders.SUBMIT_ONLY).isPresent() ? SUBMISSION_TOKEN : 0))
+                            call.findHeader(ProtocolHeaders.SUBMIT_ONLY).isPresent() ? SubmissionTokens.START : 0))
                     .withHeader(ProtocolHeaders.QUERY_ID, status.queryId().value());
         } catch (BobbinException e) {
             Failure failure = e.getFailure();
@@ -150,20 +153,20 @@ final class StatementEndpoints {
 
     /** The start is in the log before the ID is sent. A statement that fails within {@code MAX_POLL_WAIT} gives its error instead. */
     private HttpReply answerSubmission(HttpCall call, QueryId queryId) throws InterruptedException {
-        boolean last = getToken(call) == SUBMISSION_END_TOKEN;
+        boolean last = getToken(call) == SubmissionTokens.END;
         QueryStatus status =
                 ServiceCalls.await(last ? service.getStatus(queryId) : service.start(queryId, MAX_POLL_WAIT));
         StatementResponse response = createResponse(call, status, last ? QueryState.FINISHED.name() : "FINISHING");
         if (!last && status.failure() != null) {
             return response.fail(status.failure());
         }
-        response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, status.session()));
+        response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, isParametric(call, status)));
         if (last) {
             service.closeReader(queryId, false);
             return response.detach();
         }
         response.setRows(Json.MAPPER.writeValueAsBytes(List.of(List.of(queryId))));
-        return response.continueAt(getPageUri(call, status, SUBMISSION_END_TOKEN));
+        return response.continueAt(getPageUri(call, status, SubmissionTokens.END));
     }
 
     private HttpReply createPollReply(HttpCall call, QueryStatus status) throws InterruptedException {
@@ -194,7 +197,7 @@ final class StatementEndpoints {
         boolean last = nextPageIndex == result.pageCount() && (page.isEmpty() || result.updateType() != null);
 
         StatementResponse response = createResponse(call, status, last ? QueryState.FINISHED.name() : "FINISHING");
-        response.setColumns(ResultColumnEncoder.encodeColumns(result.columns(), status.session()));
+        response.setColumns(ResultColumnEncoder.encodeColumns(result.columns(), isParametric(call, status)));
         page.ifPresent(response::setRows);
         result.warnings().forEach(warning -> response.addWarning(FILES_KEPT_WARNING_CODE, "FILES_KEPT", warning));
         if (result.updateType() != null) {
@@ -242,8 +245,14 @@ final class StatementEndpoints {
     }
 
     private static String getPageUri(HttpCall call, QueryStatus status, long token) {
+        boolean isSubmitterCapability = isParametric(call, status) == DatetimeCapability.isParametric(status.session());
         return getBaseUri(call) + StatementResponse.STATEMENT_PATH + "/executing/" + status.queryId() + "/"
-                + computeSlug(status, token) + "/" + token;
+                + computeSlug(status, token) + "/" + token
+                + (isSubmitterCapability ? "" : DatetimeCapability.copyQueryString(call));
+    }
+
+    private static boolean isParametric(HttpCall call, QueryStatus status) {
+        return DatetimeCapability.findInUrl(call).orElseGet(() -> DatetimeCapability.isParametric(status.session()));
     }
 
     private static String getBaseUri(HttpCall call) {

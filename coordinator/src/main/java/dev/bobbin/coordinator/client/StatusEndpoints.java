@@ -15,9 +15,12 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.Json;
+import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QueryListing;
 import dev.bobbin.http.protocol.QuerySummary;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
@@ -111,6 +114,18 @@ final class StatusEndpoints {
                 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
                 : HttpReply.ofText(
                         HttpStatus.CONFLICT_409, "Query " + queryId + " has finished or is committing its change");
+    }
+
+    /** Starts a detached query in place of its client's first poll. */
+    HttpReply startQuery(HttpCall call) throws InterruptedException {
+        QueryId queryId = ServiceCalls.getAuthorizedStatus(service, call).queryId();
+        ServiceCalls.await(service.start(queryId, Duration.ZERO));
+        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+    }
+
+    HttpReply renewCommitLease(HttpCall call) throws InterruptedException {
+        CommitLeaseToken token = Json.MAPPER.readValue(call.readBody(), CommitLeaseToken.class);
+        return HttpReply.ofJson(ServiceCalls.await(service.renewCommitLease(token)));
     }
 
     private static String getUser(HttpCall call) {

@@ -18,6 +18,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.result.PageCompression;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.spool.client.SpoolClient;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each request on the scheduler thread, and reads result pages from the spool off it. */
 final class SchedulerQueryService implements QueryService {
@@ -67,8 +69,13 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public CompletableFuture<QueryStatus> register(String sql, Session session) {
-        return callLeader(requests -> requests.register(sql, session));
+    public CompletableFuture<QueryStatus> register(String sql, Session session, @Nullable Long gatewayWaitMillis) {
+        return callLeader(requests -> requests.register(sql, session, gatewayWaitMillis));
+    }
+
+    @Override
+    public CompletableFuture<CommitLeaseToken> renewCommitLease(CommitLeaseToken token) {
+        return callLeader(requests -> CompletableFuture.completedFuture(requests.renewCommitLease(token)));
     }
 
     @Override

@@ -48,6 +48,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -282,7 +283,11 @@ public final class ClusterState {
             case ClusterDrainChanged(boolean draining) -> clusterDraining = draining;
             case QueryRegistered registered ->
                 effects.queries()
-                        .add(queries.computeIfAbsent(registered.queryId(), _ -> new Query(registered, epochMillis)));
+                        .add(queries.computeIfAbsent(
+                                registered.queryId(),
+                                _ -> new Query(
+                                        registered,
+                                        epochMillis - Objects.requireNonNullElse(registered.gatewayWaitMillis(), 0L))));
             case QueryStarted(QueryId queryId) -> findQuery(queryId).ifPresent(query -> query.start(epochMillis));
             case StepPlanned step ->
                 findQuery(step.queryId()).ifPresent(query -> query.addStep(step, epochMillis, effects));

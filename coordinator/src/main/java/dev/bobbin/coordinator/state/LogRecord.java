@@ -71,7 +71,14 @@ public sealed interface LogRecord {
     /** The leader has survived the resumption of these queries. */
     record ResumptionCompleted(List<QueryId> queryIds) implements LogRecord {}
 
-    record QueryRegistered(QueryId queryId, byte[] slugKey, String sql, Session session, String resourceGroup)
+    /** @param gatewayWaitMillis counts toward the query's age; null if no gateway submitted it, so that it needs no commit lease */
+    record QueryRegistered(
+            QueryId queryId,
+            byte[] slugKey,
+            String sql,
+            Session session,
+            String resourceGroup,
+            @Nullable Long gatewayWaitMillis)
             implements LargeRecord {}
 
     record QueryStarted(QueryId queryId) implements QueryRecord {}

@@ -9,6 +9,7 @@ import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SessionHeaders;
 import java.util.List;
@@ -22,7 +23,8 @@ class ResultColumnEncoderTest {
                 .put(ProtocolHeaders.USER, "user")
                 .put(ProtocolHeaders.CLIENT_CAPABILITIES, capabilities);
         return ResultColumnEncoder.encodeColumns(
-                        List.of(new Column("c", type)), SessionHeaders.parseSession(headers, 0, 0))
+                        List.of(new Column("c", type)),
+                        DatetimeCapability.isParametric(SessionHeaders.parseSession(headers, 0, 0)))
                 .required(0);
     }
 

@@ -210,7 +210,7 @@ class ResultRetentionTest {
         options.properties.put("query.statement-memory", "7MB");
         SimulatedCluster cluster = SimulatedCluster.start(options);
         for (int index = 0; index < 4; index++) {
-            var _ = cluster.getLeaderRequests().register("x".repeat(1 << 20), Session.of("user", null, null, 0));
+            var _ = cluster.getLeaderRequests().register("x".repeat(1 << 20), Session.of("user", null, null, 0), null);
         }
         assertThat(createResult(cluster, "user", 2, false).failure.name()).isEqualTo("QUERY_QUEUE_FULL");
         assertThat(createResult(cluster, "other", 2, false).failure).isNull();

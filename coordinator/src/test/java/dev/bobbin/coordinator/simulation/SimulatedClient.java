@@ -43,12 +43,12 @@ final class SimulatedClient {
     private SimulatedCoordinator target;
     private boolean done;
 
-    SimulatedClient(SimulatedCluster cluster, QuerySpec spec, String sql, Session session) {
+    SimulatedClient(SimulatedCluster cluster, QuerySpec spec, String sql, Session session, Long gatewayWaitMillis) {
         this.cluster = cluster;
         this.events = cluster.events;
         this.spec = spec;
         this.target = events.drawElement(cluster.coordinators);
-        call(requests -> requests.register(sql, session), registered -> {
+        call(requests -> requests.register(sql, session, gatewayWaitMillis), registered -> {
             cluster.checker.onRegistrationAcknowledged(registered.queryId());
             queryId = registered.queryId();
             status = registered;

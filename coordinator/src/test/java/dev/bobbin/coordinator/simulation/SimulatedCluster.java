@@ -88,9 +88,14 @@ final class SimulatedCluster {
     }
 
     SimulatedClient submit(QuerySpec spec, Session session) {
+        return submit(spec, session, null);
+    }
+
+    /** @param gatewayWaitMillis if it is not null, the test must renew the commit lease as a gateway does */
+    SimulatedClient submit(QuerySpec spec, Session session, Long gatewayWaitMillis) {
         String sql = "query " + specsBySql.size();
         specsBySql.put(sql, spec);
-        clients.add(new SimulatedClient(this, spec, sql, session));
+        clients.add(new SimulatedClient(this, spec, sql, session, gatewayWaitMillis));
         return clients.getLast();
     }
 

@@ -43,7 +43,7 @@ class ClusterStateTest {
         apply(
                 new SpoolNodeRegistered(FIRST_NODE),
                 new SpoolNodeRegistered(SECOND_NODE),
-                new QueryRegistered(QUERY_ID, new byte[1], "sql", Session.of("user", null, null, 0), "default"),
+                new QueryRegistered(QUERY_ID, new byte[1], "sql", Session.of("user", null, null, 0), "default", null),
                 createStep(0, List.of(), admission));
     }
 

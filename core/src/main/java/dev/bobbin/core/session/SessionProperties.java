@@ -2,6 +2,7 @@ package dev.bobbin.core.session;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
@@ -144,6 +145,11 @@ public final class SessionProperties {
         } catch (ConfigurationException e) {
             throw new BobbinException(StandardErrorCode.INVALID_SESSION_PROPERTY, String.valueOf(e.getMessage()), e);
         }
+    }
+
+    /** Returns the lower of the session's two limits on the time from a query's submission to its end. */
+    public static Duration getMaxRunTime(Session session) {
+        return Comparators.min(getValue(session, QUERY_MAX_RUN_TIME), getValue(session, QUERY_MAX_EXECUTION_TIME));
     }
 
     private static String parseIdempotencyKey(String text) {

@@ -4,23 +4,31 @@ import com.google.common.base.Strings;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
+import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.OutgoingRequest;
+import dev.bobbin.http.protocol.CommitLeaseToken;
+import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers the cancellations that no leader has confirmed, because Java clients send one only once. They are in the store, so
- * any gateway delivers them after a crash.
+ * any gateway delivers them after a crash. {@link CommitLeaseRenewer} orders them before the commits of their queries.
  */
 public final class PendingCancellations implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofMillis(250);
@@ -29,12 +37,22 @@ public final class PendingCancellations implements AutoCloseable {
     /** Above the length of any page's path. Only a leader can validate a path, so this bounds what a request stores. */
     private static final int MAX_PATH_LENGTH = 500;
 
+    /** After the store has failed for this long, commits go ahead with the cancellations that this gateway knows. */
+    private static final Duration STORE_OUTAGE_TIMEOUT = Duration.ofSeconds(5);
+
+    /**
+     * @param pagePath the path of a page, or that of the leader's endpoint that cancels a query by its ID
+     * @param requiredOwner empty for an administrator
+     */
     private record Cancellation(QueryId queryId, String pagePath, String requiredOwner) {
         OutgoingRequest createRequest() {
             HttpFields headers = requiredOwner.isEmpty()
                     ? HttpFields.EMPTY
-                    : HttpFields.build().add(ProtocolHeaders.REQUIRED_OWNER, requiredOwner);
-            return new OutgoingRequest("DELETE", pagePath, headers, "");
+                    : HttpFields.build()
+                            .add(ProtocolHeaders.REQUIRED_OWNER, requiredOwner)
+                            .add(ProtocolHeaders.USER, requiredOwner);
+            return new OutgoingRequest(
+                    pagePath.startsWith(CoordinatorPaths.QUERIES) ? "POST" : "DELETE", pagePath, headers, "");
         }
     }
 
@@ -46,14 +64,30 @@ public final class PendingCancellations implements AutoCloseable {
     private final SetMultimap<QueryId, Cancellation> undelivered =
             Multimaps.synchronizedSetMultimap(HashMultimap.create());
 
+    /** Null unless the latest periodic read of the store has failed. */
+    private volatile @Nullable Deadline storeOutageDeadline;
+
     public PendingCancellations(Database database, SettingsLoader settings) {
         this.database = database;
         this.settings = settings;
         task = new PeriodicTask("deliver-cancellations", INTERVAL, this::deliverCancellations).start();
     }
 
-    /** Returns when {@code request} is on disk. */
-    void addCancellation(QueryId queryId, OutgoingRequest request) {
+    /**
+     * Sends {@code request} to the leader until {@code deadline}, and then saves it. Returns the leader's reply, or empty once
+     * the request is on disk and every commit lease that could have missed it has expired.
+     */
+    Optional<HttpReply> sendOrSave(Cluster cluster, QueryId queryId, OutgoingRequest request, Deadline deadline)
+            throws InterruptedException {
+        Optional<HttpReply> reply = cluster.getLeader().send(request, deadline);
+        if (reply.isPresent()) {
+            return reply;
+        }
+        addCancellation(queryId, request);
+        return cluster.getLeader().send(request, Deadline.after(CommitLeaseToken.LEASE_DURATION));
+    }
+
+    private void addCancellation(QueryId queryId, OutgoingRequest request) {
         if (request.pathAndQuery().length() > MAX_PATH_LENGTH) {
             throw new HttpStatusException(HttpStatus.NOT_FOUND_404, "Query " + queryId + " has no such page");
         }
@@ -82,11 +116,37 @@ public final class PendingCancellations implements AutoCloseable {
         return true;
     }
 
+    /** Returns whether the cluster has received every cancellation that was saved before this call. */
+    boolean deliverToCluster(String clusterId) throws InterruptedException {
+        Set<Cancellation> cancellations = Sets.newHashSet(undelivered.values().toArray(new Cancellation[0]));
+        Deadline outageDeadline = storeOutageDeadline;
+        if (outageDeadline == null || !outageDeadline.hasPassed()) {
+            cancellations.addAll(readCancellations());
+        }
+        for (Cancellation cancellation : cancellations) {
+            if (cancellation.queryId().getClusterId().equals(clusterId) && !deliverCancellation(cancellation)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private List<Cancellation> readCancellations() {
+        return database.query(
+                "SELECT DISTINCT query_id, page_path, required_owner FROM pending_cancellation",
+                row -> new Cancellation(new QueryId(row.getString(1)), row.getString(2), row.getString(3)));
+    }
+
     private void deliverCancellations() throws InterruptedException {
-        database.query(
-                        "SELECT DISTINCT query_id, page_path, required_owner FROM pending_cancellation",
-                        row -> new Cancellation(new QueryId(row.getString(1)), row.getString(2), row.getString(3)))
-                .forEach(cancellation -> undelivered.put(cancellation.queryId(), cancellation));
+        try {
+            readCancellations().forEach(cancellation -> undelivered.put(cancellation.queryId(), cancellation));
+            storeOutageDeadline = null;
+        } catch (StoreUnavailableException e) {
+            if (storeOutageDeadline == null) {
+                storeOutageDeadline = Deadline.after(STORE_OUTAGE_TIMEOUT);
+            }
+            throw e;
+        }
         for (Cancellation cancellation : undelivered.values().toArray(new Cancellation[0])) {
             if (deliverCancellation(cancellation)) {
                 undelivered.remove(cancellation.queryId(), cancellation);

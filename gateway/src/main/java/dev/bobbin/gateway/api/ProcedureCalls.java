@@ -5,6 +5,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
+import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
@@ -14,6 +15,7 @@ import dev.bobbin.gateway.security.Authenticator;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.Json;
+import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.StatementResponse;
 import org.eclipse.jetty.http.HttpStatus;
@@ -23,11 +25,25 @@ public final class ProcedureCalls {
     private final Authenticator authenticator;
     private final Dispatcher dispatcher;
     private final QueryApi queries;
+    private final ClusterRegistry clusters;
 
-    public ProcedureCalls(Authenticator authenticator, Dispatcher dispatcher, QueryApi queries) {
+    public ProcedureCalls(
+            Authenticator authenticator, Dispatcher dispatcher, QueryApi queries, ClusterRegistry clusters) {
         this.authenticator = authenticator;
         this.dispatcher = dispatcher;
         this.queries = queries;
+        this.clusters = clusters;
+    }
+
+    /** Refuses a call of {@code kill_query} that could go to a cluster other than its target's. */
+    void checkKillIsRoutable(ClientStatement statement) {
+        if (clusters.getAll().size() > 1
+                && RuntimeProcedure.KILL_QUERY.hasComputedArgument(
+                        statement.sql(), statement.session().preparedStatements())) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "With several clusters, the query_id of kill_query must be a string literal or a parameter, because it selects the cluster");
+        }
     }
 
     /**
@@ -63,9 +79,16 @@ public final class ProcedureCalls {
         if (!QueryId.isValid(queryId)) {
             throw new BobbinException(StandardErrorCode.NOT_FOUND, "'%s' is not a query ID".formatted(queryId));
         }
-        String nextUri = statement.baseUri() + StatementResponse.ATTACH_PATH.replace("{queryId}", queryId);
-        return new DispatchResult.Answered(
-                new StatementResponse(statement.baseUri(), new QueryId(queryId), "QUEUED").continueAt(nextUri));
+        return new DispatchResult.Answered(createAttachReply(
+                statement.baseUri(),
+                new QueryId(queryId),
+                DatetimeCapability.formatQueryString(DatetimeCapability.isParametric(statement.session()))));
+    }
+
+    static HttpReply createAttachReply(String baseUri, QueryId queryId, String queryString) {
+        return new StatementResponse(baseUri, queryId, "QUEUED")
+                .continueAt(
+                        baseUri + StatementResponse.ATTACH_PATH.replace("{queryId}", queryId.value()) + queryString);
     }
 
     /** Stock clients report a refused request without its text, so a procedure's refusal becomes a named error. */

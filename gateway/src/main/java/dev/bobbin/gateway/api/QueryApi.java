@@ -22,6 +22,7 @@ import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.util.Optional;
+import java.util.function.Function;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 import tools.jackson.databind.node.ObjectNode;
@@ -75,7 +76,7 @@ public final class QueryApi {
         }
         Optional<Cluster> cluster = clusters.find(queryId.getClusterId());
         HttpReply reply = cluster.isPresent()
-                ? forwardRequest(cluster.get(), "GET", queryId.value(), principal)
+                ? ApiRoutes.forward(cluster.get(), createRequest("GET", queryId.value(), principal))
                 : createNotFoundReply(queryId);
         if (reply.status() != HttpStatus.NOT_FOUND_404 && reply.status() != HttpStatus.SERVICE_UNAVAILABLE_503) {
             return reply;
@@ -92,38 +93,41 @@ public final class QueryApi {
     }
 
     private HttpReply cancelQuery(QueryId queryId, Principal principal) throws InterruptedException {
-        QueryId target = findClusterQueryId(queryId).orElse(queryId);
-        Optional<Cluster> cluster = clusters.find(target.getClusterId());
-        return cluster.isPresent()
-                ? forwardRequest(cluster.get(), "POST", target + "/cancel", principal)
-                : failQueued(
-                        target,
-                        principal,
-                        Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + principal.user()));
+        return stopQuery(
+                queryId,
+                principal,
+                Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + principal.user()),
+                target -> createRequest("POST", target + "/cancel", principal));
     }
 
     HttpReply killQuery(QueryId queryId, Principal principal) throws InterruptedException {
-        QueryId target = findClusterQueryId(queryId).orElse(queryId);
-        Optional<Cluster> cluster = clusters.find(target.getClusterId());
-        return cluster.isPresent()
-                ? forwardRequest(cluster.get(), "DELETE", target.value(), principal)
-                : failQueued(
-                        target,
-                        principal,
-                        Failure.of(
-                                StandardErrorCode.ADMINISTRATIVELY_KILLED, "Query was killed by " + principal.user()));
+        return stopQuery(
+                queryId,
+                principal,
+                Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Query was killed by " + principal.user()),
+                target -> createRequest("DELETE", target.value(), principal));
     }
 
-    private HttpReply failQueued(QueryId queryId, Principal principal, Failure failure) throws InterruptedException {
-        Optional<QueuedQuery> queued = queue.find(queryId);
-        if (queued.isEmpty()) {
-            return createNotFoundReply(queryId);
+    /** Only its cluster can tell whether a query that has left the queue, even just now, can still be stopped. */
+    private HttpReply stopQuery(
+            QueryId queryId, Principal principal, Failure failure, Function<QueryId, OutgoingRequest> requestFactory)
+            throws InterruptedException {
+        QueryId target = queryId;
+        Optional<QueuedQuery> queued =
+                queryId.getClusterId().equals(ClusterDefinition.GATEWAY_ID) ? queue.find(queryId) : Optional.empty();
+        if (queued.isPresent()) {
+            principal.requireAccess(queryId, queued.get().getUser());
+            Optional<QueryId> clusterQueryId =
+                    queue.failIfWaiting(queued.get(), failure).map(QueueOutcome::clusterQueryId);
+            if (clusterQueryId.isEmpty()) {
+                return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+            }
+            target = clusterQueryId.get();
         }
-        principal.requireAccess(queryId, queued.get().getUser());
-        return queue.cancel(queued.get(), failure)
-                ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
-                : HttpReply.ofText(
-                        HttpStatus.SERVICE_UNAVAILABLE_503, "The cluster of query " + queryId + " has no leader");
+        Optional<Cluster> cluster = clusters.find(target.getClusterId());
+        return cluster.isPresent()
+                ? ApiRoutes.forward(cluster.get(), requestFactory.apply(target))
+                : createNotFoundReply(target);
     }
 
     private Optional<QueryId> findClusterQueryId(QueryId queryId) {
@@ -132,11 +136,9 @@ public final class QueryApi {
                 : Optional.empty();
     }
 
-    private static HttpReply forwardRequest(Cluster cluster, String method, String relativePath, Principal principal)
-            throws InterruptedException {
+    static OutgoingRequest createRequest(String method, String relativePath, Principal principal) {
         HttpFields headers = principal.createOwnerHeaders().add(ProtocolHeaders.USER, principal.user());
-        return ApiRoutes.forward(
-                cluster, new OutgoingRequest(method, CoordinatorPaths.QUERIES + "/" + relativePath, headers, ""));
+        return new OutgoingRequest(method, CoordinatorPaths.QUERIES + "/" + relativePath, headers, "");
     }
 
     private static HttpReply createNotFoundReply(QueryId queryId) {

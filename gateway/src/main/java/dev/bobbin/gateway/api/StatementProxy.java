@@ -1,6 +1,7 @@
 package dev.bobbin.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
@@ -13,6 +14,7 @@ import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.queue.QueryQueue;
+import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.queue.QueuedQuery;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
@@ -29,9 +31,11 @@ import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.Routes;
+import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.ServerInfo;
 import dev.bobbin.http.protocol.StatementResponse;
+import dev.bobbin.http.protocol.SubmissionTokens;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.MessageDigest;
@@ -96,10 +100,13 @@ public final class StatementProxy {
                 QueuedQuery.PATH,
                 call -> holdWhileStoreIsDown(call, _ -> queue.poll(getQueuedQuery(call), MAX_POLL_WAIT)));
         routes.add("HEAD", QueuedQuery.PATH, this::acknowledgeHeartbeat);
-        routes.add("DELETE", QueuedQuery.PATH, call -> holdWhileStoreIsDown(call, this::cancelQueued));
+        routes.add(
+                "DELETE",
+                QueuedQuery.PATH,
+                call -> holdWhileStoreIsDown(call, _ -> cancelQueued(getQueuedQuery(call))));
         routes.add("GET", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::attachQuery));
         routes.add("HEAD", StatementResponse.ATTACH_PATH, this::acknowledgeHeartbeat);
-        routes.add("DELETE", StatementResponse.ATTACH_PATH, _ -> HttpReply.ofStatus(HttpStatus.NO_CONTENT_204));
+        routes.add("DELETE", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::cancelAttached));
         routes.add("HEAD", StatementResponse.STATEMENT_PATH, this::acknowledgeHeartbeat);
         routes.add("GET", ServerInfo.PATH, _ -> HttpReply.ofJson(ServerInfo.CURRENT));
     }
@@ -155,6 +162,7 @@ public final class StatementProxy {
         if (target.isPresent()) {
             return procedures.killQuery(statement, target.get());
         }
+        procedures.checkKillIsRoutable(statement);
         Optional<String> attachedId = RuntimeProcedure.ATTACH_QUERY.findArgument(
                 statement.sql(), statement.session().preparedStatements());
         if (attachedId.isPresent()) {
@@ -168,7 +176,7 @@ public final class StatementProxy {
 
     private HttpReply getPage(HttpCall call) throws InterruptedException {
         OutgoingRequest request = createRequest(call);
-        Cluster cluster = getOwner(call);
+        Cluster cluster = getOwner(call.getQueryId());
         Optional<HttpReply> reply = cluster.getLeader()
                 .send(request, Deadline.after(holdTime), () -> cancellations.deliverBeforePoll(call.getQueryId()));
         if (reply.isEmpty()) {
@@ -188,7 +196,7 @@ public final class StatementProxy {
         QueryId queryId = call.getQueryId();
         HttpReply reply;
         try {
-            reply = queryId.getClusterId().equals(ClusterDefinition.GATEWAY_ID) ? attachQueued(call) : getPage(call);
+            reply = hasQueueId(call) ? attachQueued(call) : getPage(call);
         } catch (HttpStatusException e) {
             reply = e.getReply();
         }
@@ -199,35 +207,73 @@ public final class StatementProxy {
     }
 
     private HttpReply attachQueued(HttpCall call) throws InterruptedException {
-        return queue.poll(getQueuedQuery(call, _ -> true), MAX_POLL_WAIT);
+        QueuedQuery query = getQueuedQuery(call, _ -> true);
+        Optional<QueueOutcome> outcome = queue.awaitOutcome(query, MAX_POLL_WAIT);
+        if (outcome.isEmpty()) {
+            return queue.createWaitResponse(query).continueAt(getBaseUri(call) + getPathAndQuery(call));
+        }
+        QueryId clusterQueryId = outcome.get().clusterQueryId();
+        return clusterQueryId == null
+                ? outcome.get().toReply()
+                : ProcedureCalls.createAttachReply(
+                        getBaseUri(call), clusterQueryId, DatetimeCapability.copyQueryString(call));
+    }
+
+    private static boolean hasQueueId(HttpCall call) {
+        return call.getQueryId().getClusterId().equals(ClusterDefinition.GATEWAY_ID);
     }
 
     /** A client stops its heartbeats after three failures, and a new leader restarts the abandonment timer anyway. */
     private HttpReply sendHeartbeat(HttpCall call) throws InterruptedException {
         OutgoingRequest request = createRequest(call);
-        Optional<HttpReply> reply = getOwner(call).getLeader().sendOnce(request, Deadline.after(holdTime));
+        Optional<HttpReply> reply = getOwner(call.getQueryId()).getLeader().sendOnce(request, Deadline.after(holdTime));
         return HttpReply.ofStatus(reply.map(HttpReply::status).orElse(HttpStatus.OK_200));
     }
 
     private HttpReply cancelQuery(HttpCall call) throws InterruptedException {
         OutgoingRequest request = createRequest(call);
+        Cluster cluster = getOwner(call.getQueryId());
+        if (call.getPathParameter("token").equals(Long.toString(SubmissionTokens.END))) {
+            // A client that closes submit_query after it has the ID ends only its call, as the last poll does.
+            OutgoingRequest lastPoll = new OutgoingRequest("GET", request.pathAndQuery(), request.headers(), "");
+            var _ = cluster.getLeader().sendOnce(lastPoll, Deadline.after(holdTime));
+            return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+        }
+        return cancelInCluster(cluster, call.getQueryId(), request);
+    }
+
+    private HttpReply cancelAttached(HttpCall call) throws InterruptedException {
+        if (hasQueueId(call)) {
+            return cancelQueued(getQueuedQuery(call, _ -> true));
+        }
+        Principal principal = authenticator.authenticate(call);
         QueryId queryId = call.getQueryId();
-        Cluster cluster = getOwner(call);
-        Optional<HttpReply> reply = cluster.getLeader().send(request, Deadline.after(holdTime));
+        HttpReply reply = cancelInCluster(
+                getOwner(queryId), queryId, QueryApi.createRequest("POST", queryId + "/cancel", principal));
+        // The client protocol does not report that a cancel came too late.
+        return reply.status() == HttpStatus.CONFLICT_409 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204) : reply;
+    }
+
+    private HttpReply cancelQueued(QueuedQuery query) throws InterruptedException {
+        Optional<QueueOutcome> registration =
+                queue.failIfWaiting(query, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled"));
+        if (registration.isEmpty()) {
+            return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+        }
+        QueryId queryId = requireNonNull(registration.get().clusterQueryId());
+        return cancelInCluster(getOwner(queryId), queryId, registration.get().createCancelRequest());
+    }
+
+    private HttpReply cancelInCluster(Cluster cluster, QueryId queryId, OutgoingRequest request)
+            throws InterruptedException {
+        Optional<HttpReply> reply = cancellations.sendOrSave(cluster, queryId, request, Deadline.after(holdTime));
         if (reply.isEmpty()) {
-            cancellations.addCancellation(queryId, request);
             return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
         }
         if (reply.get().status() == HttpStatus.NO_CONTENT_204) {
             recordEnd(cluster, queryId);
         }
         return relay(reply.get());
-    }
-
-    private HttpReply cancelQueued(HttpCall call) throws InterruptedException {
-        boolean confirmed =
-                queue.cancel(getQueuedQuery(call), Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled"));
-        return HttpReply.ofStatus(confirmed ? HttpStatus.NO_CONTENT_204 : HttpStatus.SERVICE_UNAVAILABLE_503);
     }
 
     private void recordEnd(Cluster cluster, QueryId queryId) {
@@ -261,7 +307,7 @@ public final class StatementProxy {
         }
         heldPolls.increment();
         response.getStatistics().put("waitReason", reason);
-        return response.continueAt(getBaseUri(call) + call.getPath());
+        return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
     }
 
     private QueuedQuery getQueuedQuery(HttpCall call) throws InterruptedException {
@@ -280,8 +326,7 @@ public final class StatementProxy {
         return query;
     }
 
-    private Cluster getOwner(HttpCall call) {
-        QueryId queryId = call.getQueryId();
+    private Cluster getOwner(QueryId queryId) {
         return settings.findCluster(queryId.getClusterId())
                 .orElseThrow(() -> new HttpStatusException(
                         HttpStatus.NOT_FOUND_404,
@@ -292,7 +337,11 @@ public final class StatementProxy {
     private OutgoingRequest createRequest(HttpCall call) throws InterruptedException {
         HttpFields headers =
                 authenticator.authenticate(call).createOwnerHeaders().add(ProtocolHeaders.BASE_URI, getBaseUri(call));
-        return new OutgoingRequest(call.getMethod(), call.getPath(), headers, "");
+        return new OutgoingRequest(call.getMethod(), getPathAndQuery(call), headers, "");
+    }
+
+    private static String getPathAndQuery(HttpCall call) {
+        return call.getPath() + DatetimeCapability.copyQueryString(call);
     }
 
     private String getBaseUri(HttpCall call) {

@@ -1,8 +1,11 @@
 package dev.bobbin.gateway.cluster;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.http.protocol.QuerySummary;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +28,15 @@ public final class LiveQueryTracker {
     @GuardedBy("this")
     private final Map<QueryId, LocalChange> localChanges = new HashMap<>();
 
+    /** The elapsed time of a query includes its wait in the gateway, so it does not show that a registration is recent. */
+    private final Cache<QueryId, Boolean> recentRegistrations = Caffeine.newBuilder()
+            .expireAfterWrite(Duration.ofMillis(MAX_UNPOLLED_MILLIS))
+            .build();
+
     public synchronized void add(QuerySummary query) {
+        if (query.elapsedMillis() < MAX_UNPOLLED_MILLIS) {
+            recentRegistrations.put(query.queryId(), true);
+        }
         queries.put(query.queryId(), query);
         localChanges.put(query.queryId(), new LocalChange(query, System.nanoTime()));
     }
@@ -55,7 +66,8 @@ public final class LiveQueryTracker {
         return queries.values().stream()
                 .filter(query -> users.test(query.user()))
                 .filter(query -> !QuerySummary.UNPOLLED_REASON.equals(query.waitReason())
-                        || query.elapsedMillis() < MAX_UNPOLLED_MILLIS)
+                        || query.elapsedMillis() < MAX_UNPOLLED_MILLIS
+                        || recentRegistrations.getIfPresent(query.queryId()) != null)
                 .count();
     }
 

@@ -17,7 +17,11 @@ public final class HistoryBuffer {
     private long droppedCount;
 
     public synchronized void add(QuerySummary query) {
-        queries.merge(query.queryId(), query, (previous, next) -> previous.hasEnded() ? previous : next);
+        queries.merge(
+                query.queryId(),
+                query,
+                (previous, next) ->
+                        Finality.of(previous) == Finality.ENDED ? previous : Finality.selectLatest(next, previous));
         if (queries.size() > CAPACITY) {
             queries.pollFirstEntry();
             droppedCount++;

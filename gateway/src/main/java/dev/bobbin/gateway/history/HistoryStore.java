@@ -1,6 +1,7 @@
 package dev.bobbin.gateway.history;
 
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.SearchText;
 import dev.bobbin.gateway.store.StoredJson;
@@ -11,11 +12,15 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The table of queries with their owning clusters. The row of an ended query never changes. */
+/** The table of queries with their owning clusters. The row of an ended query changes only if its outcome was unknown. */
 public final class HistoryStore {
     private static final String SELECT = "SELECT query_id, summary_json FROM query_history WHERE ";
     private static final Database.RowMapper<QuerySummary> SUMMARY_MAPPER =
             StoredJson.createRowMapper("query_history", QuerySummary.class);
+
+    /** No text of a user matches this, because JSON escapes the quotes inside a string. */
+    private static final String UNKNOWN_OUTCOME_PATTERN =
+            "%\"errorName\":\"" + GatewayErrorCode.QUERY_OUTCOME_UNKNOWN.name() + "\"%";
 
     private final Database database;
 
@@ -40,11 +45,18 @@ public final class HistoryStore {
                 endedMillis,
                 json
             });
-            updates.add(new @Nullable Object[] {query.createdEpochMillis(), query.state(), endedMillis, json, id});
+            updates.add(new @Nullable Object[] {
+                query.createdEpochMillis(),
+                query.state(),
+                endedMillis,
+                json,
+                id,
+                Finality.of(query) == Finality.ENDED ? UNKNOWN_OUTCOME_PATTERN : ""
+            });
         }
         database.updateAll("INSERT INTO query_history VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING", inserts);
         database.updateAll(
-                "UPDATE query_history SET created_millis = ?, state = ?, ended_millis = ?, summary_json = ? WHERE query_id = ? AND ended_millis IS NULL",
+                "UPDATE query_history SET created_millis = ?, state = ?, ended_millis = ?, summary_json = ? WHERE query_id = ? AND (ended_millis IS NULL OR summary_json LIKE ?)",
                 updates);
     }
 

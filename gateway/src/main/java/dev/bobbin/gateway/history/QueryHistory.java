@@ -10,6 +10,9 @@ import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
+import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.OutgoingRequest;
+import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.time.Duration;
 import java.util.Collections;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +34,13 @@ public final class QueryHistory implements AutoCloseable {
     /** A younger query may have been registered after the cluster's latest listing. */
     private static final Duration MIN_UNKNOWN_QUERY_AGE = Duration.ofMinutes(5);
 
+    /** Bounds the time for which one clean-up delays the next flush. */
+    private static final Duration MAX_RECONCILIATION_TIME = Duration.ofSeconds(5);
+
     private static final int BATCH_SIZE = 500;
+
+    /** The part of a leader's report on a query that the history needs. */
+    private record ClusterReport(QuerySummary summary) {}
 
     private final HistoryStore store;
     private final ReportStore reports;
@@ -65,13 +75,13 @@ public final class QueryHistory implements AutoCloseable {
                         waitingQueries,
                         buffer.getAll())
                 .flatMap(List::stream)
-                .forEach(query -> queries.merge(query.queryId(), query, QueryHistory::selectLatest));
+                .forEach(query -> queries.merge(query.queryId(), query, Finality::selectLatest));
         // A stored row whose later state in memory does not match leaves a gap, which further rows must fill.
         int matchCount = 0;
         for (HistoryFilter pageFilter = filter; matchCount < filter.limit(); ) {
             List<QuerySummary> page = store.search(pageFilter);
             for (QuerySummary stored : page) {
-                QuerySummary latest = queries.merge(stored.queryId(), stored, QueryHistory::selectLatest);
+                QuerySummary latest = queries.merge(stored.queryId(), stored, Finality::selectLatest);
                 matchCount +=
                         filter.matches(latest) && latest.createdEpochMillis() >= stored.createdEpochMillis() ? 1 : 0;
             }
@@ -96,30 +106,25 @@ public final class QueryHistory implements AutoCloseable {
         return Stream.of(live, buffer.getAll(), store.find(queryId).stream().toList())
                 .flatMap(List::stream)
                 .filter(query -> query.queryId().equals(queryId))
-                .reduce(QueryHistory::selectLatest);
+                .reduce(Finality::selectLatest);
     }
 
     public Optional<QueryReport> findReport(QueryId queryId) {
         return reports.find(queryId);
     }
 
-    /** An end is final, even if the more recent source has not seen it. */
-    private static QuerySummary selectLatest(QuerySummary recent, QuerySummary earlier) {
-        return earlier.hasEnded() && !recent.hasEnded() ? earlier : recent;
-    }
-
-    private void writeHistory() {
+    private void writeHistory() throws InterruptedException {
         flushBuffer();
         if (nextCleanup.hasPassed()) {
             long now = System.currentTimeMillis();
             store.deleteEndedBefore(now - retention.toMillis());
             reports.deleteEndedBefore(now - retention.toMillis());
-            store.listUnended(now - MIN_UNKNOWN_QUERY_AGE.toMillis()).stream()
-                    .filter(this::isUnknownToCluster)
-                    .forEach(query -> buffer.add(query.withFailure(Failure.of(
-                            GatewayErrorCode.QUERY_OUTCOME_UNKNOWN,
-                            "The cluster forgot the query before a gateway saw how it ended"))));
-
+            Deadline deadline = Deadline.after(MAX_RECONCILIATION_TIME);
+            for (QuerySummary query : store.listUnended(now - MIN_UNKNOWN_QUERY_AGE.toMillis())) {
+                if (!deadline.hasPassed()) {
+                    reconcileQuery(query, deadline);
+                }
+            }
             nextCleanup = Deadline.after(Collections.min(List.of(retention, MAX_CLEANUP_INTERVAL)));
         }
     }
@@ -139,12 +144,26 @@ public final class QueryHistory implements AutoCloseable {
         }
     }
 
-    private boolean isUnknownToCluster(QuerySummary query) {
-        return clusters.find(query.queryId().getClusterId())
-                        .filter(cluster -> cluster.hasRecentListing()
-                                && !cluster.getLiveQueries().contains(query.queryId()))
-                        .isPresent()
-                && !buffer.contains(query.queryId());
+    /** A query leaves the live ones before a listing has its end, so only the leader can say that it is unknown. */
+    private void reconcileQuery(QuerySummary query, Deadline deadline) throws InterruptedException {
+        QueryId queryId = query.queryId();
+        Optional<Cluster> owner = clusters.find(queryId.getClusterId())
+                .filter(cluster ->
+                        cluster.hasRecentListing() && !cluster.getLiveQueries().contains(queryId));
+        if (owner.isEmpty() || buffer.contains(queryId)) {
+            return;
+        }
+        Optional<HttpReply> reply = owner.get()
+                .getLeader()
+                .sendOnce(OutgoingRequest.of("GET", CoordinatorPaths.QUERIES + "/" + queryId), deadline);
+        int status = reply.map(HttpReply::status).orElse(HttpStatus.SERVICE_UNAVAILABLE_503);
+        if (status == HttpStatus.OK_200) {
+            buffer.add(reply.orElseThrow().parseJson(ClusterReport.class).summary());
+        } else if (status == HttpStatus.NOT_FOUND_404) {
+            buffer.add(query.withFailure(Failure.of(
+                    GatewayErrorCode.QUERY_OUTCOME_UNKNOWN,
+                    "The cluster forgot the query before a gateway saw how it ended")));
+        }
     }
 
     @Override

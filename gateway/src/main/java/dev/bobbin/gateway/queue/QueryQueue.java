@@ -1,6 +1,5 @@
 package dev.bobbin.gateway.queue;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.bobbin.core.config.Configuration;
@@ -8,6 +7,7 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.config.GatewayConfig;
@@ -20,6 +20,8 @@ import dev.bobbin.gateway.store.CorruptRecordException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
 import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.OutgoingRequest;
+import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.StatementResponse;
@@ -90,7 +92,7 @@ public final class QueryQueue implements AutoCloseable {
         LOG.info("Query {} of user {} waits: {}", query.queryId(), query.getUser(), waitReason);
         trackQuery(query).waitReason().set(waitReason);
         dispatchTask.trigger();
-        return query.createWaitReply(waitReason);
+        return query.createWaitResponse(waitReason).continueAt(query.getPollUri());
     }
 
     /**
@@ -120,29 +122,40 @@ public final class QueryQueue implements AutoCloseable {
 
     /** Returns the response to a poll: the query's outcome as soon as it has one, or else a wait reply after {@code maxWait}. */
     public HttpReply poll(QueuedQuery query, Duration maxWait) throws InterruptedException {
+        if (query.isDetached()) {
+            store.requestStart(query.queryId());
+        }
+        return awaitOutcome(query, maxWait)
+                .map(QueueOutcome::toReply)
+                .orElseGet(() -> createWaitResponse(query).continueAt(query.getPollUri()));
+    }
+
+    /** Returns empty if the query still waits after {@code maxWait}. */
+    public Optional<QueueOutcome> awaitOutcome(QueuedQuery query, Duration maxWait) throws InterruptedException {
         Entry entry = entries.get(query.queryId());
         if (entry == null) {
             Optional<QueueOutcome> outcome = store.findOutcome(query.queryId());
             if (outcome.isPresent()) {
-                return outcome.get().toReply();
+                return outcome;
             }
             entry = trackQuery(query);
         }
-        Optional<QueueOutcome> outcome = entry.resolved().await(maxWait.toNanos(), TimeUnit.NANOSECONDS)
+        return entry.resolved().await(maxWait.toNanos(), TimeUnit.NANOSECONDS)
                 ? store.findOutcome(query.queryId())
                 : Optional.empty();
-        return outcome.isPresent()
-                ? outcome.get().toReply()
-                : query.createWaitReply(requireNonNull(entry.waitReason().get()));
     }
 
-    /** Fails the query if it still waits, and otherwise cancels its registration. Returns false if no leader confirmed that. */
-    public boolean cancel(QueuedQuery query, Failure failure) throws InterruptedException {
-        if (failQuery(query, failure)) {
-            return true;
-        }
-        Optional<QueueOutcome> outcome = store.findOutcome(query.queryId());
-        return outcome.isEmpty() || cancelRegistration(outcome.get());
+    public StatementResponse createWaitResponse(QueuedQuery query) {
+        return query.createWaitResponse(Optional.ofNullable(entries.get(query.queryId()))
+                .map(entry -> entry.waitReason().get())
+                .orElse(PRECEDING_QUERIES_REASON));
+    }
+
+    /** Fails the query if it still waits. Returns its outcome if a cluster has registered it, and empty if it will never run. */
+    public Optional<QueueOutcome> failIfWaiting(QueuedQuery query, Failure failure) {
+        return failQuery(query, failure)
+                ? Optional.empty()
+                : store.findOutcome(query.queryId()).filter(outcome -> outcome.clusterQueryId() != null);
     }
 
     public List<QuerySummary> listWaiting() {
@@ -203,6 +216,7 @@ public final class QueryQueue implements AutoCloseable {
                 corruption = e;
             }
         }
+        startDetachedQueries();
         if (nextCleanup.hasPassed()) {
             store.deleteResolvedBefore(System.currentTimeMillis() - OUTCOME_RETENTION.toMillis());
             nextCleanup = Deadline.after(CLEANUP_INTERVAL);
@@ -227,6 +241,7 @@ public final class QueryQueue implements AutoCloseable {
             return;
         }
         try {
+            checkTimeLimit(entry);
             List<String> key = List.of(
                     query.getUser(),
                     dispatcher.selectGroup(query.statement()),
@@ -244,6 +259,20 @@ public final class QueryQueue implements AutoCloseable {
             }
         } catch (BobbinException e) {
             failQuery(query, e.getFailure());
+        }
+    }
+
+    private static void checkTimeLimit(Entry entry) {
+        Duration limit =
+                SessionProperties.getMaxRunTime(entry.query().statement().session());
+        if (entry.query().getAge().compareTo(limit) > 0) {
+            throw new BobbinException(
+                    StandardErrorCode.EXCEEDED_TIME_LIMIT,
+                    "The query exceeded the time limit of %d ms set by %s while it waited in the gateway: %s"
+                            .formatted(
+                                    limit.toMillis(),
+                                    SessionProperties.QUERY_MAX_RUN_TIME.name(),
+                                    entry.waitReason().get()));
         }
     }
 
@@ -293,17 +322,38 @@ public final class QueryQueue implements AutoCloseable {
         return true;
     }
 
-    private boolean cancelRegistration(QueueOutcome outcome) throws InterruptedException {
+    private void cancelRegistration(QueueOutcome outcome) throws InterruptedException {
         QueryId queryId = outcome.clusterQueryId();
-        Cluster cluster =
-                queryId == null ? null : clusters.find(queryId.getClusterId()).orElse(null);
-        if (queryId == null || cluster == null) {
-            return true;
+        Optional<Cluster> cluster = findCluster(outcome);
+        if (queryId != null && cluster.isPresent()) {
+            cluster.get().getLiveQueries().remove(queryId);
+            var _ = cluster.get().getLeader().send(outcome.createCancelRequest(), Deadline.after(CANCEL_TIMEOUT));
         }
-        cluster.getLiveQueries().remove(queryId);
+    }
+
+    /** Starts the registered queries that may have lost their client. The request stays in the store until a leader answers. */
+    private void startDetachedQueries() throws InterruptedException {
+        for (QueryId queryId : store.listPendingStarts()) {
+            Optional<QueueOutcome> outcome = store.findOutcome(queryId);
+            Optional<Cluster> cluster = outcome.flatMap(this::findCluster);
+            if (cluster.isEmpty() || sendStart(cluster.get(), outcome.orElseThrow())) {
+                store.completeStart(queryId);
+            }
+        }
+    }
+
+    private static boolean sendStart(Cluster cluster, QueueOutcome outcome) throws InterruptedException {
         return cluster.getLeader()
-                .send(outcome.createCancelRequest(), Deadline.after(CANCEL_TIMEOUT))
+                .sendOnce(
+                        OutgoingRequest.of(
+                                "POST", CoordinatorPaths.QUERIES + "/" + outcome.clusterQueryId() + "/start"),
+                        Deadline.after(Dispatcher.REGISTRATION_TIMEOUT))
+                .filter(reply -> !HttpStatus.isServerError(reply.status()))
                 .isPresent();
+    }
+
+    private Optional<Cluster> findCluster(QueueOutcome outcome) {
+        return Optional.ofNullable(outcome.clusterQueryId()).flatMap(queryId -> clusters.find(queryId.getClusterId()));
     }
 
     @Override

@@ -22,7 +22,7 @@ public record QueueOutcome(String responseJson, @Nullable QueryId clusterQueryId
     }
 
     /** Returns the request that cancels the registered query. */
-    OutgoingRequest createCancelRequest() {
+    public OutgoingRequest createCancelRequest() {
         return OutgoingRequest.of(
                 "DELETE",
                 URI.create(Json.MAPPER

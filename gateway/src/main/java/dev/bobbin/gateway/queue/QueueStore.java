@@ -77,6 +77,24 @@ public final class QueueStore {
                 > 0;
     }
 
+    /** Records that a client has polled the query, which proves that it is not the duplicate of a repeated POST. */
+    void requestStart(QueryId queryId) {
+        database.update(
+                "UPDATE queued_query SET start_state = 'PENDING' WHERE query_id = ? AND start_state IS NULL",
+                queryId.value());
+    }
+
+    /** Returns the queries that have an outcome and a request to start that is not complete. */
+    List<QueryId> listPendingStarts() {
+        return database.query(
+                "SELECT query_id FROM queued_query WHERE start_state = 'PENDING' AND outcome_millis IS NOT NULL",
+                row -> new QueryId(row.getString(1)));
+    }
+
+    void completeStart(QueryId queryId) {
+        database.update("UPDATE queued_query SET start_state = 'COMPLETE' WHERE query_id = ?", queryId.value());
+    }
+
     public void deleteResolvedBefore(long epochMillis) {
         database.update("DELETE FROM queued_query WHERE outcome_millis < ?", epochMillis);
     }

@@ -1,9 +1,10 @@
 package dev.bobbin.gateway.queue;
 
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.routing.ClientStatement;
-import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.StatementResponse;
 import java.security.SecureRandom;
@@ -56,15 +57,25 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
                 .withWait(waitReason, System.currentTimeMillis());
     }
 
-    /** Returns the response that tells the client to keep polling. */
-    public HttpReply createWaitReply(String waitReason) {
+    /** Returns whether the query must start without its client, once that has polled it. {@code submit_query} needs its client. */
+    boolean isDetached() {
+        return SessionProperties.getValue(statement.session(), SessionProperties.DETACHED)
+                && statement.headers().stream()
+                        .noneMatch(header -> header.name().equals(ProtocolHeaders.SUBMIT_ONLY));
+    }
+
+    /** Returns the URL that the client that submitted the query polls. */
+    String getPollUri() {
+        return statement.baseUri() + StatementResponse.STATEMENT_PATH + "/queued/" + queryId + "/" + slug;
+    }
+
+    StatementResponse createWaitResponse(String waitReason) {
         StatementResponse response = new StatementResponse(statement.baseUri(), queryId, "QUEUED");
         long ageMillis = getAge().toMillis();
         response.getStatistics()
                 .put("queuedTimeMillis", ageMillis)
                 .put("elapsedTimeMillis", ageMillis)
                 .put("waitReason", waitReason);
-        return response.continueAt(
-                statement.baseUri() + StatementResponse.STATEMENT_PATH + "/queued/" + queryId + "/" + slug);
+        return response;
     }
 }

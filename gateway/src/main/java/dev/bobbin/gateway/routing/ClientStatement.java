@@ -60,7 +60,11 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
 
     /** @param unlessDraining whether a draining cluster must refuse the statement */
     OutgoingRequest toRequest(boolean unlessDraining) {
-        HttpFields.Mutable fields = createFields().add(ProtocolHeaders.BASE_URI, baseUri);
+        HttpFields.Mutable fields = createFields()
+                .add(ProtocolHeaders.BASE_URI, baseUri)
+                .add(
+                        ProtocolHeaders.GATEWAY_WAIT_MILLIS,
+                        Math.max(0, System.currentTimeMillis() - session.startEpochMillis()));
         if (unlessDraining) {
             fields.add(ProtocolHeaders.UNLESS_DRAINING, "true");
         }

@@ -190,7 +190,8 @@ public final class Dispatcher {
     /** A registration that is repeated or never answered is harmless, because a query starts on its first poll. */
     private Optional<HttpReply> registerStatement(OutgoingRequest request, ClientStatement statement, Cluster cluster)
             throws InterruptedException {
-        Optional<HttpReply> reply = cluster.getLeader().sendOnce(request, Deadline.after(REGISTRATION_TIMEOUT));
+        Optional<HttpReply> reply =
+                ClusterCompatibility.sendIfSupported(request, statement, cluster, Deadline.after(REGISTRATION_TIMEOUT));
         reply.map(value -> value.headers().get(ProtocolHeaders.QUERY_ID)).ifPresent(queryId -> {
             QuerySummary query =
                     QuerySummary.ofQueued(new QueryId(queryId), statement.session(), statement.sql(), null);

@@ -1,13 +1,13 @@
 package dev.bobbin.gateway.routing;
 
 import dev.bobbin.core.id.QueryId;
-import io.trino.sql.parser.ParsingException;
 import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.Call;
 import io.trino.sql.tree.CallArgument;
 import io.trino.sql.tree.Execute;
 import io.trino.sql.tree.ExecuteImmediate;
 import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.Literal;
 import io.trino.sql.tree.Parameter;
 import io.trino.sql.tree.Statement;
 import io.trino.sql.tree.StringLiteral;
@@ -41,6 +41,19 @@ public enum RuntimeProcedure {
 
     /** Returns empty unless {@code sql} calls this procedure, directly or prepared, and the first argument is a string literal. */
     public Optional<String> findArgument(String sql, Map<String, String> preparedStatements) {
+        return findExpression(sql, preparedStatements)
+                .flatMap(value ->
+                        value instanceof StringLiteral literal ? Optional.of(literal.getValue()) : Optional.empty());
+    }
+
+    /** Returns whether {@code sql} calls this procedure with a first argument that only a cluster can evaluate. */
+    public boolean hasComputedArgument(String sql, Map<String, String> preparedStatements) {
+        return findExpression(sql, preparedStatements)
+                .filter(value -> !(value instanceof Literal || value instanceof Parameter))
+                .isPresent();
+    }
+
+    private Optional<Expression> findExpression(String sql, Map<String, String> preparedStatements) {
         if (Stream.concat(Stream.of(sql), preparedStatements.values().stream()).noneMatch(namePattern.asPredicate())) {
             return Optional.empty();
         }
@@ -54,13 +67,13 @@ public enum RuntimeProcedure {
                             .flatMap(prepared -> findInCall(parser.createStatement(prepared), execute.getParameters()));
                 case Statement statement -> findInCall(statement, List.of());
             };
-        } catch (ParsingException e) {
-            // Any cluster reports the syntax error.
+        } catch (RuntimeException e) {
+            // Any cluster reports the syntax error. Some, such as "grouping()", are not a ParsingException.
             return Optional.empty();
         }
     }
 
-    private Optional<String> findInCall(Statement statement, List<Expression> parameters) {
+    private Optional<Expression> findInCall(Statement statement, List<Expression> parameters) {
         if (!(statement instanceof Call call) || !isCalledBy(call)) {
             return Optional.empty();
         }
@@ -72,9 +85,7 @@ public enum RuntimeProcedure {
                 .map(CallArgument::getValue)
                 .map(value -> value instanceof Parameter parameter && parameter.getId() < parameters.size()
                         ? parameters.get(parameter.getId())
-                        : value)
-                .flatMap(value ->
-                        value instanceof StringLiteral literal ? Optional.of(literal.getValue()) : Optional.empty());
+                        : value);
     }
 
     /** A cluster validates a call of {@code kill_query}. The gateway runs the others itself, so they must match exactly. */

@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.store;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.HikariPoolMXBean;
@@ -17,6 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.FlywayException;
 import org.flywaydb.core.api.MigrationInfo;
@@ -26,12 +31,13 @@ import org.jspecify.annotations.Nullable;
 /** The store's connection pool. It connects and migrates on first use, so a gateway starts while the store is down. */
 public final class Database implements AutoCloseable {
     /** The highest migration. It is also the version of the records in the JSON columns. */
-    public static final int SCHEMA_VERSION = 5;
+    public static final int SCHEMA_VERSION = 6;
 
     private static final int POOL_SIZE = 8;
     private static final long CONNECTION_TIMEOUT_MILLIS = 2000;
     private static final int SOCKET_TIMEOUT_SECONDS = 10;
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
+    private static final double MAX_REPAIRS_PER_SECOND = 1.0 / 30;
 
     /** Maps the current row of a result. */
     @FunctionalInterface
@@ -44,16 +50,33 @@ public final class Database implements AutoCloseable {
         T apply(PreparedStatement statement) throws SQLException;
     }
 
-    private final HikariDataSource pool = new HikariDataSource();
+    private final String url;
+    private final String user;
+    private final String password;
+    /** Null unless the store is a SQLite file that no other gateway opens, so that this one can repair it. */
+    private final @Nullable Path exclusiveFile;
     /** SQLite has one writer at a time. Waiting here is fair, and leaves the connections to the readers. */
     private final Semaphore writePermits;
+    /** Statements share this lock, and a repair holds it alone while it replaces the pool. */
+    private final ReadWriteLock poolLock = new ReentrantReadWriteLock();
 
+    private final Lock repairLock = new ReentrantLock();
+    private final RateLimiter repairLimiter = RateLimiter.create(MAX_REPAIRS_PER_SECOND);
     private final Semaphore migrationLock = new Semaphore(1);
+    private volatile HikariDataSource pool;
     private volatile boolean migrated;
 
-    Database(String url, String user, String password) {
-        boolean embedded = isEmbedded(url);
-        writePermits = new Semaphore(embedded ? 1 : POOL_SIZE, true);
+    Database(String url, String user, String password, @Nullable Path exclusiveFile) {
+        this.url = url;
+        this.user = user;
+        this.password = password;
+        this.exclusiveFile = exclusiveFile;
+        writePermits = new Semaphore(isEmbedded(url) ? 1 : POOL_SIZE, true);
+        pool = createPool(url, user, password);
+    }
+
+    private static HikariDataSource createPool(String url, String user, String password) {
+        HikariDataSource pool = new HikariDataSource();
         pool.setPoolName("store");
         pool.setJdbcUrl(url);
         pool.setUsername(user);
@@ -62,19 +85,22 @@ public final class Database implements AutoCloseable {
         pool.setMinimumIdle(1);
         pool.setConnectionTimeout(CONNECTION_TIMEOUT_MILLIS);
         pool.setValidationTimeout(CONNECTION_TIMEOUT_MILLIS / 2);
-        if (embedded) {
+        if (isEmbedded(url)) {
             pool.setDataSourceProperties(EmbeddedStore.createConnectionProperties(LOCK_TIMEOUT));
         } else {
             pool.addDataSourceProperty("connectTimeout", CONNECTION_TIMEOUT_MILLIS / 1000);
             pool.addDataSourceProperty("loginTimeout", SOCKET_TIMEOUT_SECONDS);
             pool.addDataSourceProperty("socketTimeout", SOCKET_TIMEOUT_SECONDS);
         }
+        return pool;
     }
 
     public static Database open(Configuration configuration) {
         Path dataDirectory = configuration.get(NodeConfig.DATA_DIRECTORY);
         String url = configuration.find(GatewayConfig.STORE_URL).orElse(null);
+        Path exclusiveFile = null;
         if (url == null) {
+            exclusiveFile = dataDirectory.toAbsolutePath().resolve(EmbeddedStore.FILE_NAME);
             url = EmbeddedStore.prepare(dataDirectory, configuration);
         } else if (isEmbedded(url)) {
             EmbeddedStore.loadNativeLibrary(dataDirectory);
@@ -83,12 +109,15 @@ public final class Database implements AutoCloseable {
                     .formatted(GatewayConfig.STORE_URL.name()));
         }
         return new Database(
-                url, configuration.get(GatewayConfig.STORE_USER), configuration.get(GatewayConfig.STORE_PASSWORD));
+                url,
+                configuration.get(GatewayConfig.STORE_USER),
+                configuration.get(GatewayConfig.STORE_PASSWORD),
+                exclusiveFile);
     }
 
     /** Returns the collation that orders ASCII text as {@link String#compareTo} does. */
     public String getBinaryCollation() {
-        return isEmbedded(pool.getJdbcUrl()) ? "BINARY" : "\"C\"";
+        return isEmbedded(url) ? "BINARY" : "\"C\"";
     }
 
     private static boolean isEmbedded(String url) {
@@ -96,7 +125,7 @@ public final class Database implements AutoCloseable {
     }
 
     public <T> List<T> query(String sql, RowMapper<T> mapper, @Nullable Object... parameters) {
-        return executeStatement(sql, statement -> {
+        return executeStatement(sql, false, statement -> {
             bindParameters(statement, parameters);
             List<T> values = new ArrayList<>();
             try (ResultSet rows = statement.executeQuery()) {
@@ -145,7 +174,7 @@ public final class Database implements AutoCloseable {
                     "Earlier writes have not finished within %d s".formatted(LOCK_TIMEOUT.toSeconds())));
         }
         try {
-            return executeStatement(sql, action);
+            return executeStatement(sql, isEmbedded(url), action);
         } finally {
             writePermits.release();
         }
@@ -162,15 +191,55 @@ public final class Database implements AutoCloseable {
         return statement;
     }
 
-    private <T> T executeStatement(String sql, StatementAction<T> action) {
+    private <T> T executeStatement(String sql, boolean replicated, StatementAction<T> action) {
+        // Unlike the form without a timeout, this does not overtake a waiting repair.
+        if (!Uninterruptibles.tryLockUninterruptibly(poolLock.readLock(), LOCK_TIMEOUT)) {
+            throw new StoreUnavailableException(new SQLException("It is being repaired"));
+        }
         try {
             migrateOnce();
-            try (Connection connection = pool.getConnection();
-                    PreparedStatement statement = connection.prepareStatement(sql)) {
-                return action.apply(statement);
+            try (Connection connection = pool.getConnection()) {
+                if (replicated) {
+                    installReplicaTriggers(connection);
+                }
+                try (PreparedStatement statement = connection.prepareStatement(sql)) {
+                    return action.apply(statement);
+                }
             }
         } catch (SQLException | FlywayException e) {
+            Path file = exclusiveFile;
+            if (file != null && StoreRepair.isCorruption(e) && repairLimiter.tryAcquire()) {
+                Thread.ofPlatform().name("repair-store").daemon().start(() -> repairFiles(file, e));
+            }
             throw new StoreUnavailableException(e);
+        } finally {
+            poolLock.readLock().unlock();
+        }
+    }
+
+    private void installReplicaTriggers(Connection connection) throws SQLException {
+        try {
+            StoreReplica.installTriggers(connection);
+        } catch (SQLException e) {
+            // A connection with only some of the triggers must not write.
+            pool.evictConnection(connection);
+            throw e;
+        }
+    }
+
+    private void repairFiles(Path file, Exception corruption) {
+        repairLock.lock();
+        poolLock.writeLock().lock();
+        try {
+            if (!pool.isClosed()) {
+                pool.close();
+                // The new pool connects on its first use.
+                pool = createPool(url, user, password);
+                EmbeddedStore.repairFiles(file, corruption);
+            }
+        } finally {
+            poolLock.writeLock().unlock();
+            repairLock.unlock();
         }
     }
 
@@ -181,6 +250,8 @@ public final class Database implements AutoCloseable {
                 // Flyway would otherwise refuse a schema that has other tables, such as those of a JDBC catalog.
                 .baselineOnMigrate(true)
                 .baselineVersion("0")
+                // Migration 1.1 is younger than the stores that it is applied to.
+                .outOfOrder(true)
                 .javaMigrations(new HistoryMigration())
                 .locations(root + "common", root + (isEmbedded(url) ? "sqlite" : "postgresql"));
     }
@@ -194,8 +265,7 @@ public final class Database implements AutoCloseable {
         }
         try {
             if (!migrated) {
-                Flyway flyway =
-                        configureMigrations(pool.getJdbcUrl()).dataSource(pool).load();
+                Flyway flyway = configureMigrations(url).dataSource(pool).load();
                 MigrationInfo current = flyway.info().current();
                 if (current != null && current.getVersion().isNewerThan(Integer.toString(SCHEMA_VERSION))) {
                     throw new SQLException(
@@ -216,6 +286,11 @@ public final class Database implements AutoCloseable {
 
     @Override
     public void close() {
-        pool.close();
+        repairLock.lock();
+        try {
+            pool.close();
+        } finally {
+            repairLock.unlock();
+        }
     }
 }

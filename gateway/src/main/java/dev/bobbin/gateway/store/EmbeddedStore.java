@@ -1,6 +1,5 @@
 package dev.bobbin.gateway.store;
 
-import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.bobbin.core.config.Configuration;
@@ -18,22 +17,21 @@ import java.util.Properties;
 import org.flywaydb.core.api.FlywayException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.sqlite.SQLiteErrorCode;
-import org.sqlite.SQLiteException;
 import org.sqlite.SQLiteJDBCLoader;
 
 /** The SQLite file that is the store unless {@code gateway.store.url} is set. The gateways of one machine can share it. */
 public final class EmbeddedStore {
     static final String URL_PREFIX = "jdbc:sqlite:";
     static final String FILE_NAME = "store.sqlite";
+    static final int MAX_LOG_BYTES = 4 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedStore.class);
 
     private EmbeddedStore() {}
 
     /**
-     * Creates or migrates the store in {@code directory}, and returns its JDBC URL. Flyway has no lock on SQLite, so
-     * gateways that share the file start only after this call. A corrupt file is left as it is, so that live queries keep routing.
+     * Creates, migrates or repairs the store in {@code directory}, and returns its JDBC URL. Flyway has no lock on SQLite, so
+     * gateways that share the file start only after this call.
      *
      * @param configuration has the user and password with which release 0.1.0 created its H2 file
      */
@@ -41,28 +39,39 @@ public final class EmbeddedStore {
         loadNativeLibrary(directory);
         Path file = directory.toAbsolutePath().resolve(FILE_NAME);
         try {
+            new StoreRepair(file).runIfNeeded();
             new H2Migration(file, configuration).runIfNeeded();
             initializeFile(file);
-            try (Database database = new Database(formatUrl(file), "", "")) {
+            try (Database database = new Database(formatUrl(file), "", "", null)) {
                 database.migrateOnce();
             }
         } catch (IOException | SQLException | FlywayException e) {
-            if (!isCorruption(e)) {
+            if (!StoreRepair.isCorruption(e)) {
                 throw new ConfigurationException("Cannot open the gateway's store in %s: %s".formatted(directory, e));
             }
-            LOG.error(
-                    "{} is corrupt; the store is down until the file is restored or moved away: {}",
-                    file,
-                    e.toString());
+            repairFiles(file, e);
+            return formatUrl(file);
+        }
+        try {
+            StoreReplica.synchronize(file);
+        } catch (IOException | SQLException e) {
+            if (StoreRepair.isCorruption(e)) {
+                repairFiles(file, e);
+            } else {
+                LOG.warn("Cannot synchronize the replica of {}", file, e);
+            }
         }
         return formatUrl(file);
     }
 
-    private static boolean isCorruption(Exception failure) {
-        return Throwables.getCausalChain(failure).stream()
-                .anyMatch(cause -> cause instanceof SQLiteException sqlite
-                        && (sqlite.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
-                                || sqlite.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code));
+    /** No connection to {@code file} may be open. If the repair fails, the store stays down, and live queries keep routing. */
+    static void repairFiles(Path file, Exception corruption) {
+        LOG.error("{} or its replica is corrupt: {}", file, corruption.toString());
+        try {
+            new StoreRepair(file).repairFiles();
+        } catch (IOException | SQLException | FlywayException e) {
+            LOG.error("Cannot repair {}; the store is down until the file is restored or moved away", file, e);
+        }
     }
 
     static String formatUrl(Path file) {
@@ -86,7 +95,7 @@ public final class EmbeddedStore {
         Properties properties = new Properties();
         properties.setProperty("busy_timeout", Long.toString(lockTimeout.toMillis()));
         properties.setProperty("synchronous", "FULL");
-        properties.setProperty("journal_size_limit", Integer.toString(4 << 20));
+        properties.setProperty("journal_size_limit", Integer.toString(MAX_LOG_BYTES));
         return properties;
     }
 

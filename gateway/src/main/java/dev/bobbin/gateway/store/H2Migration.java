@@ -119,20 +119,25 @@ final class H2Migration {
                 ResultSet rows = select.executeQuery("SELECT * FROM " + table);
                 Statement delete = target.createStatement()) {
             delete.execute("DELETE FROM " + table);
-            int columnCount = rows.getMetaData().getColumnCount();
-            try (PreparedStatement insert = target.prepareStatement(
-                    "INSERT INTO %s VALUES (?%s)".formatted(table, ", ?".repeat(columnCount - 1)))) {
-                while (rows.next()) {
-                    for (int column = 1; column <= columnCount; column++) {
-                        insert.setObject(column, rows.getObject(column));
-                    }
-                    insert.executeUpdate();
+            insertRows(rows, target, "INSERT INTO " + table);
+        }
+    }
+
+    /** @param insertClause the statement's text before {@code VALUES} */
+    static void insertRows(ResultSet rows, Connection target, String insertClause) throws SQLException {
+        int columnCount = rows.getMetaData().getColumnCount();
+        try (PreparedStatement insert =
+                target.prepareStatement("%s VALUES (?%s)".formatted(insertClause, ", ?".repeat(columnCount - 1)))) {
+            while (rows.next()) {
+                for (int column = 1; column <= columnCount; column++) {
+                    insert.setObject(column, rows.getObject(column));
                 }
+                insert.executeUpdate();
             }
         }
     }
 
-    private static void renameDurably(Path source, Path target) throws IOException {
+    static void renameDurably(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         try (FileChannel directory = FileChannel.open(requireNonNull(target.getParent()))) {
             directory.force(true);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.http.protocol.QuerySummary;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LiveQueryTrackerTest {
@@ -37,5 +38,14 @@ class LiveQueryTrackerTest {
         assertThat(queries.countActive("alice"::equals)).isEqualTo(2);
         assertThat(queries.countActive("bob"::equals)).isZero();
         assertThat(queries.getCount()).isEqualTo(3);
+    }
+
+    @Test
+    void aRecentRegistrationCountsAfterALongWaitInTheGateway() {
+        LiveQueryTracker queries = new LiveQueryTracker();
+        queries.add(createQuery("waited_c1", null, 0));
+        queries.replaceAll(
+                List.of(createQuery("waited_c1", QuerySummary.UNPOLLED_REASON, 60_000)), System.nanoTime() + 1);
+        assertThat(queries.countActive("alice"::equals)).isEqualTo(1);
     }
 }

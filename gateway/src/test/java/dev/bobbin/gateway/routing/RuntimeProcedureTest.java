@@ -43,6 +43,7 @@ class RuntimeProcedureTest {
                 "CALL system.runtime.kill_query('not an ID')",
                 "CALL system.runtime.kill_query(",
                 "CALL system.runtime.kill_query()",
+                "select grouping() -- kill_query",
                 "EXECUTE kill USING 'q_c1'",
                 "EXECUTE other USING 'q_c2'",
                 "EXECUTE missing USING 'q_c2'"

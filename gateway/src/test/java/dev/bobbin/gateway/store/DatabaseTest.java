@@ -43,8 +43,9 @@ class DatabaseTest {
         return database.query(sql, row -> row.getLong(1)).getFirst();
     }
 
+    /** Returns the average of the store and its replica. */
     private long measureDirectoryBytes() {
-        return Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum();
+        return Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum() / 2;
     }
 
     @Test
@@ -52,7 +53,13 @@ class DatabaseTest {
         database.update(INSERT, "c1", "{}");
         assertThat(queryLong("PRAGMA synchronous")).isEqualTo(2);
         assertThat(directory.toFile().list())
-                .containsExactlyInAnyOrder("store.sqlite", "store.sqlite-wal", "store.sqlite-shm");
+                .containsExactlyInAnyOrder(
+                        "store.sqlite",
+                        "store.sqlite-wal",
+                        "store.sqlite-shm",
+                        "store-replica.sqlite",
+                        "store-replica.sqlite-wal",
+                        "store-replica.sqlite-shm");
         for (File file : directory.toFile().listFiles()) {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file.toPath())))
                     .isEqualTo("rw-------");
@@ -60,8 +67,9 @@ class DatabaseTest {
     }
 
     @Test
-    void aCorruptFileOpensAsAnUnavailableStoreAndIsNotChanged() throws IOException {
+    void aCorruptFileWithoutAReplicaOpensAsAnUnavailableStoreAndIsNotChanged() throws IOException {
         database.close();
+        Files.delete(directory.resolve(StoreReplica.FILE_NAME));
         Path file = directory.resolve(EmbeddedStore.FILE_NAME);
         byte[] truncated = Arrays.copyOf(Files.readAllBytes(file), 1000);
         byte[] withWrongHeader = Files.readAllBytes(file);

@@ -29,6 +29,8 @@ public final class ProtocolHeaders {
     public static final String BASE_URI = "X-Bobbin-Base-Uri";
     /** In a request: the query must belong to this user. It is absent for an administrator. */
     public static final String REQUIRED_OWNER = "X-Bobbin-Required-Owner";
+    /** In a POST: the time that the statement has waited in the gateway, which also renews the cluster's commit lease. */
+    public static final String GATEWAY_WAIT_MILLIS = "X-Bobbin-Gateway-Wait-Millis";
     /** In a POST: the client is sent the ID of the started query instead of its result. */
     public static final String SUBMIT_ONLY = "X-Bobbin-Submit-Only";
     /** In a POST: the gateway may have missed a drain, so a draining cluster answers with status 409. */

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionHeaders {
     private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
     private static final String NO_TRANSACTION = "NONE";
+    private static final List<String> JAVA_CLIENT_SOURCES = List.of("trino-jdbc", "trino-cli");
     private static final CharMatcher HEADER_CHARACTERS =
             CharMatcher.inRange(' ', '~').or(CharMatcher.inRange('¡', 'ÿ'));
 
@@ -81,7 +82,8 @@ public final class SessionHeaders {
             case SessionUpdate.SetProperty(String name, String value) ->
                 value == null
                         ? reply.withHeader(ProtocolHeaders.CLEAR_SESSION, name)
-                        : reply.withHeader(ProtocolHeaders.SET_SESSION, name + "=" + encode(value));
+                        : reply.withHeader(
+                                ProtocolHeaders.SET_SESSION, name + "=" + encode(checkValue(name, value, session)));
             case SessionUpdate.Prepare prepare ->
                 reply.withHeader(ProtocolHeaders.ADDED_PREPARE, encodePrepared(prepare, session, maxHeaderBytes));
             case SessionUpdate.Deallocate deallocate ->
@@ -101,6 +103,17 @@ public final class SessionHeaders {
                             .formatted(name));
         }
         return name;
+    }
+
+    /** Trino's Java clients accept such a value, and then fail every later statement of the session. */
+    private static String checkValue(String name, String value, Session session) {
+        if (JAVA_CLIENT_SOURCES.contains(requireNonNullElse(session.source(), ""))
+                && !CharMatcher.ascii().matchesAllOf(value)) {
+            throw new BobbinException(
+                    StandardErrorCode.INVALID_SESSION_PROPERTY,
+                    "The client %s can send only ASCII text as the value of %s".formatted(session.source(), name));
+        }
+        return value;
     }
 
     private static String encodePrepared(SessionUpdate.Prepare prepare, Session session, int maxHeaderBytes) {

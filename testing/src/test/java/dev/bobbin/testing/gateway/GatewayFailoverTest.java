@@ -1,10 +1,15 @@
 package dev.bobbin.testing.gateway;
 
 import static dev.bobbin.testing.gateway.RawClient.getErrorName;
+import static dev.bobbin.testing.gateway.RawClient.getId;
 import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.gateway.store.EmbeddedStore;
+import dev.bobbin.http.protocol.CommitLeaseToken;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -130,5 +135,48 @@ class GatewayFailoverTest {
                 () -> client.getJson("/api/v1/clusters/c2").required("problems").size() == 3);
         assertThat(client.getJson("/api/v1/clusters/c2").toString()).contains("It belongs to cluster c1");
         assertThat(client.getStatus("GET", "/health/ready")).isEqualTo(503);
+    }
+
+    @Test
+    void anotherGatewayRenewsTheCommitLeaseOnlyAfterASavedCancellation() {
+        deployment = new ScriptedDeployment(directory, 1, Map.of());
+        deployment.properties.put(
+                "gateway.store.url", EmbeddedStore.prepare(directory.resolve("store"), Configuration.of(Map.of())));
+        cluster = deployment.clusters.getFirst();
+        client = deployment.startReadyGateway("first");
+        JsonNode running = client.poll(client.post("wait"));
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        long startNanos = System.nanoTime();
+        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(CommitLeaseToken.LEASE_DURATION);
+        deployment.stopGateway("first");
+
+        ScriptedQuery query = deployment.getQuery(running);
+        CompletableFuture<Boolean> endedAtRenewal = new CompletableFuture<>();
+        cluster.leaseListener = () -> endedAtRenewal.complete(query.end.isDone());
+        deployment.startGateway("second");
+        cluster.setLeader(1);
+        Await.until(endedAtRenewal::isDone);
+        assertThat(endedAtRenewal).isCompletedWithValue(true);
+    }
+
+    @Test
+    void deliversCancellationOfAnAttachmentToNextLeader() {
+        start(Map.of());
+        JsonNode running = client.poll(client.post("wait"));
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        JsonNode attachment = client.poll(client.post("CALL system.runtime.attach_query('" + getId(running) + "')"));
+        assertThat(client.getStatus("DELETE", getNextPath(attachment))).isEqualTo(204);
+        cluster.setLeader(1);
+        Await.until(deployment.getQuery(running).end::isDone);
+        assertThat(getErrorName(client.finish(running))).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void closingASubmissionLeavesItsQueryRunning() {
+        start(Map.of());
+        JsonNode withId = client.pollForRows(client.post("CALL system.runtime.submit_query('wait')"));
+        assertThat(client.getStatus("DELETE", getNextPath(withId))).isEqualTo(204);
+        assertThat(deployment.getQuery(withId).end).isNotDone();
     }
 }

@@ -3,9 +3,18 @@ package dev.bobbin.testing.gateway;
 import static dev.bobbin.testing.gateway.RawClient.getId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.gateway.history.HistoryStore;
+import dev.bobbin.gateway.store.Database;
+import dev.bobbin.http.protocol.QuerySummary;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,5 +71,36 @@ class GatewayHistoryTest {
         deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
         client = deployment.startGateway("gateway");
         assertThat(search("")).containsExactly(live);
+    }
+
+    /** Such a row is what a clean-up finds between a query's last response and the next listing. */
+    @Test
+    void asksTheClusterAboutAnOldQueryThatIsNoLongerLive() {
+        deployment = new ScriptedDeployment(directory, 1, Map.of("gateway.history.retention", "1s"));
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("gateway", 0)))) {
+            database.update("CREATE TRIGGER keep_rows BEFORE DELETE ON query_history BEGIN SELECT RAISE(IGNORE); END");
+            HistoryStore store = new HistoryStore(database);
+            client = deployment.startReadyGateway("gateway");
+            QueryId finishedId = new QueryId(getId(client.finish(client.post("pages 1"))));
+            QueryId forgottenId = new QueryId("forgotten_c1");
+            Predicate<QueryId> ended =
+                    id -> store.find(id).filter(QuerySummary::hasEnded).isPresent();
+            Await.until(() -> ended.test(finishedId));
+            database.update("UPDATE query_history SET ended_millis = NULL");
+            Session oldSession = Session.of("alice", null, null, 0);
+            store.save(List.of(
+                    QuerySummary.ofQueued(finishedId, oldSession, "pages 1", null),
+                    QuerySummary.ofQueued(forgottenId, oldSession, "pages 1", null)));
+
+            Await.until(() -> ended.test(finishedId) && ended.test(forgottenId));
+            assertThat(store.find(finishedId).orElseThrow().state()).isEqualTo("FINISHED");
+            QuerySummary unknown = store.find(forgottenId).orElseThrow();
+            assertThat(unknown.errorName()).isEqualTo("QUERY_OUTCOME_UNKNOWN");
+
+            QuerySummary canceled = unknown.withFailure(Failure.of(StandardErrorCode.USER_CANCELED, "Canceled"));
+            store.save(List.of(canceled));
+            store.save(List.of(unknown));
+            assertThat(store.find(forgottenId)).contains(canceled);
+        }
     }
 }

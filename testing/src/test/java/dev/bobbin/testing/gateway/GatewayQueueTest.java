@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.queue.QueueStore;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
+import dev.bobbin.gateway.store.StoredJson;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -184,5 +186,93 @@ class GatewayQueueTest {
 
         assertThat(other.getJson("/api/v1/clusters/c1").required("state").asString())
                 .startsWith("DRAIN");
+    }
+
+    @Test
+    void attachesToASubmissionByItsIdInTheQueue() {
+        start(Map.of());
+        limitUsersToOneQuery();
+        JsonNode running = client.poll(client.post("wait"));
+        JsonNode submission = client.post("CALL system.runtime.submit_query('pages 1')");
+        JsonNode attachment = client.poll(client.post("CALL system.runtime.attach_query('" + getId(submission) + "')"));
+        assertThat(getNextPath(attachment)).contains("/attach/");
+        client.getStatus("DELETE", getNextPath(running));
+
+        assertThat(client.readLastPage(attachment).required("data")).hasSize(100);
+    }
+
+    @Test
+    void cancelsAWaitingQueryThroughItsAttachment() {
+        start(Map.of());
+        limitUsersToOneQuery();
+        client.post("wait");
+        JsonNode queued = client.post("pages 1");
+        JsonNode attachment = client.post("CALL system.runtime.attach_query('" + getId(queued) + "')");
+
+        assertThat(client.getStatus("DELETE", getNextPath(attachment))).isEqualTo(204);
+        assertThat(getErrorName(client.poll(queued))).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void startsADetachedQueryOnlyIfItsClientHasPolledIt() {
+        start(Map.of());
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        RawClient detached = client.withHeader("X-Trino-Session", "detached=true");
+        detached.post("pages 1");
+        detached.poll(detached.post("pages 2"));
+        deployment.stopGateway("first");
+        deployment.startReadyGateway("second").sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        Await.until(() -> cluster.countStarted() > 0);
+        assertThat(cluster.queries.values())
+                .filteredOn(query -> query.started)
+                .extracting(query -> query.sql)
+                .containsExactly("pages 2");
+    }
+
+    @Test
+    void theTimeLimitOfASessionIncludesTheQueue() {
+        start(Map.of());
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        JsonNode unlimited = client.post("pages 1");
+        JsonNode limited =
+                client.withHeader("X-Trino-Session", "query_max_run_time=1s").post("pages 1");
+        Await.until(() -> client.poll(limited).has("error"));
+        assertThat(getErrorName(client.poll(limited))).isEqualTo("EXCEEDED_TIME_LIMIT");
+
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        QueryId queryId = new QueryId(getId(client.finish(unlimited)));
+        assertThat(deployment.clusters.getFirst().gatewayWaitsMillis.get(queryId))
+                .isGreaterThanOrEqualTo(1000);
+    }
+
+    /** The trigger stands for a dispatch between the cancel's look-up and its update. */
+    @Test
+    void aCancelThatLosesToTheDispatchGetsTheAnswerOfTheCluster() {
+        start(Map.of());
+        String finishedId = getId(client.finish(client.post("pages 1")));
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        JsonNode queued = client.post("pages 1");
+        String outcome = StoredJson.encode(new QueueOutcome("{\"nextUri\": \"/none\"}", new QueryId(finishedId)));
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            database.update("""
+                    CREATE TRIGGER dispatch_first BEFORE UPDATE OF outcome_json ON queued_query BEGIN
+                        UPDATE queued_query SET outcome_millis = NEW.outcome_millis, outcome_json = '%s';
+                        SELECT RAISE(IGNORE);
+                    END""".formatted(outcome));
+        }
+        assertThat(client.getStatus("POST", "/api/v1/queries/" + getId(queued) + "/cancel"))
+                .isEqualTo(409);
+    }
+
+    @Test
+    void refusesAKillWhoseClusterItCannotTell() {
+        start(Map.of());
+        assertThat(getErrorName(client.post("CALL system.runtime.kill_query('q_' || 'c2')")))
+                .isEqualTo("NOT_SUPPORTED");
     }
 }

@@ -1,6 +1,7 @@
 package dev.bobbin.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.testing.process.ChildProcess;
@@ -10,8 +11,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.flywaydb.core.Flyway;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledIfSystemProperty(named = ChildProcess.PYTHON_PROPERTY, matches = ".+")
 class ReleasedPostgresStoreIT {
     @Test
-    void servesTheHistoryAndDispatchesTheWaitingStatements(@TempDir Path directory, @TempDir Path postgresDirectory)
+    void servesTheHistoryAndDispatchesTheWaitingStatements(
+            @TempDir Path directory, @TempDir Path postgresDirectory, @TempDir Path releasedMigrations)
             throws Exception {
         try (PostgresServer postgres = new PostgresServer(postgresDirectory);
                 Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
@@ -49,6 +53,16 @@ class ReleasedPostgresStoreIT {
             assertThat(new TreeMap<>(queries).values())
                     .extracting(query -> query.sql)
                     .containsExactly("SELECT 'first'", "SELECT 'second'", "SELECT 'third'");
+
+            for (String name : List.of("postgresql/V1__create_tables.sql", "common/V2__claim_queued_queries.sql")) {
+                Path source = Path.of("../gateway/src/main/resources/dev/bobbin/gateway/store", name);
+                Files.copy(source, releasedMigrations.resolve(source.getFileName()));
+            }
+            Flyway releasedGateway = Flyway.configure()
+                    .dataSource(postgres.getUrl(), "bobbin", "")
+                    .locations("filesystem:" + releasedMigrations)
+                    .load();
+            assertThatThrownBy(releasedGateway::migrate).hasMessageContaining("not resolved locally: 1.1");
         }
     }
 }

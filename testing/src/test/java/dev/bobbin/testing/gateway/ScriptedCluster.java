@@ -18,11 +18,13 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.http.protocol.CommitLeaseToken;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,10 @@ final class ScriptedCluster implements AutoCloseable {
     final String id;
     final Map<QueryId, ScriptedQuery> queries = new ConcurrentHashMap<>();
     final AtomicInteger misroutedCount = new AtomicInteger();
+    final Map<QueryId, Long> gatewayWaitsMillis = Collections.synchronizedMap(new HashMap<>());
+    /** Runs when a gateway renews the commit lease with a token of the present term. */
+    volatile Runnable leaseListener = () -> {};
+
     volatile Failure refusal;
     volatile boolean draining;
     volatile int threadCount = 8;
@@ -124,7 +130,7 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<QueryStatus> register(String sql, Session session) {
+        public CompletableFuture<QueryStatus> register(String sql, Session session, Long gatewayWaitMillis) {
             return callLeader(() -> {
                 Failure failure = refusal;
                 if (failure != null) {
@@ -134,8 +140,19 @@ final class ScriptedCluster implements AutoCloseable {
                         new QueryId("20270107_120000_%05d_%s".formatted(queryCount.incrementAndGet(), id)),
                         sql,
                         session);
+                gatewayWaitsMillis.put(query.id, gatewayWaitMillis);
                 queries.put(query.id, query);
                 return completedFuture(query.getStatus());
+            });
+        }
+
+        @Override
+        public CompletableFuture<CommitLeaseToken> renewCommitLease(CommitLeaseToken token) {
+            return callLeader(() -> {
+                if (token.term() == term) {
+                    leaseListener.run();
+                }
+                return completedFuture(new CommitLeaseToken(term, 0));
             });
         }
 

@@ -229,4 +229,27 @@ class UnattendedQueryIT {
         writeAccessRules(ALLOW_ALL);
         Await.until(() -> !bob.finish(bob.post(sql)).has("error"));
     }
+
+    @Test
+    void anAttachedClientGetsTheTypesOfItsOwnCapabilities() throws SQLException {
+        String queryId = getId(client.finish(client.withUser("etl")
+                .withHeader("X-Trino-Session", "detached=true")
+                .post("SELECT TIMESTAMP '2027-01-08 01:02:03.123456'")));
+        try (Connection connection = client.withUser("etl").connectJdbc();
+                Statement statement = connection.createStatement()) {
+            statement.execute("CALL system.runtime.attach_query('%s')".formatted(queryId));
+            assertThat(statement.getResultSet().getMetaData().getColumnTypeName(1))
+                    .isEqualTo("timestamp(6)");
+        }
+    }
+
+    @Test
+    void aKeyThatJdbcCannotSendIsRefusedAndTheConnectionStaysUsable() throws SQLException {
+        try (Connection connection = client.connectJdbc();
+                Statement statement = connection.createStatement()) {
+            assertThatThrownBy(() -> statement.execute("SET SESSION idempotency_key = 'Zürich'"))
+                    .hasMessageContaining("only ASCII");
+            assertThat(statement.execute("SELECT 1")).isTrue();
+        }
+    }
 }

@@ -56,6 +56,7 @@ public final class ChangeCommitter {
 
     private final LeaderContext context;
     private final CatalogChanges catalogs;
+    private final CommitGate gate;
     private final Function<Query, CompletableFuture<QueryFinished>> runDescriber;
     private final Map<QueryId, Commit> commits = new LinkedHashMap<>();
 
@@ -63,10 +64,12 @@ public final class ChangeCommitter {
     public ChangeCommitter(
             LeaderContext context,
             CatalogChanges catalogs,
+            CommitGate gate,
             Function<Query, CompletableFuture<QueryFinished>> runDescriber) {
         this.runDescriber = runDescriber;
         this.context = context;
         this.catalogs = catalogs;
+        this.gate = gate;
     }
 
     public void onQueryChanged(Query query) {
@@ -125,11 +128,13 @@ public final class ChangeCommitter {
     /** Runs on the calling thread. The record's commit proves that this coordinator still led after the request. */
     private CompletableFuture<Void> requestPermit(Commit commit) {
         CompletableFuture<Void> permit = commit.revocation.copy();
-        context.execute(() -> context.getLog().append(new CommitPermitted(commit.query.getId()), () -> {
-            if (!commit.query.hasEnded()) {
-                permit.complete(null);
-            }
-        }));
+        context.execute(() -> gate.runWhenOpen(
+                commit.query,
+                () -> context.getLog().append(new CommitPermitted(commit.query.getId()), () -> {
+                    if (!commit.query.hasEnded()) {
+                        permit.complete(null);
+                    }
+                })));
         return permit;
     }
 
@@ -158,7 +163,9 @@ public final class ChangeCommitter {
                         change.plan().updateType(),
                         change.plan().handle().target(),
                         context.getSettings().commitTimeoutMillis() / 1000,
-                        commit.lastFailure == null ? "no response" : commit.lastFailure.message());
+                        gate.isWaiting(commit.query)
+                                ? "no gateway has confirmed that the query is not canceled"
+                                : commit.lastFailure == null ? "no response" : commit.lastFailure.message());
         if (commit.query.isCommitting()) {
             String message = "%s. It may or may not be committed; its idempotency key is %s"
                     .formatted(problem, change.plan().handle().idempotencyKey());

@@ -7,6 +7,7 @@ import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.coordinator.api.UnknownQueryException;
 import dev.bobbin.coordinator.scheduler.ResourceGroup;
 import dev.bobbin.coordinator.scheduler.capacity.EndedQueries;
+import dev.bobbin.coordinator.scheduler.commit.CommitGate;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryDeadlines;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
@@ -31,6 +32,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.spool.SavedObject;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -43,6 +45,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of {@code QueryService}, whose methods describe these. They run on the scheduler thread, and the
@@ -61,6 +64,7 @@ public final class ClientRequests {
     private final StatementStarter planner;
     private final EndedQueries endedQueries;
     private final StatusReporter reporter;
+    private final CommitGate commitGate;
 
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
     private long requestCount;
@@ -74,7 +78,8 @@ public final class ClientRequests {
             WorkerPool workers,
             SpoolManager spool,
             StatementStarter planner,
-            StatusReporter reporter) {
+            StatusReporter reporter,
+            CommitGate commitGate) {
         this.context = context;
         this.queries = queries;
         this.statementQuota = statementQuota;
@@ -83,9 +88,10 @@ public final class ClientRequests {
         this.planner = planner;
         this.endedQueries = endedQueries;
         this.reporter = reporter;
+        this.commitGate = commitGate;
     }
 
-    public CompletableFuture<QueryStatus> register(String sql, Session session) {
+    public CompletableFuture<QueryStatus> register(String sql, Session session, @Nullable Long gatewayWaitMillis) {
         Optional<BobbinException> refusal = spool.getLogLossDetector().findRefusal();
         if (refusal.isPresent()) {
             throw refusal.get();
@@ -104,7 +110,8 @@ public final class ClientRequests {
         byte[] slugKey = new byte[SLUG_KEY_BYTES];
         context.getSecretRandom().nextBytes(slugKey);
         CompletableFuture<QueryStatus> response = new CompletableFuture<>();
-        QueryRegistered registration = new QueryRegistered(queryId, slugKey, sql, session, group.name());
+        QueryRegistered registration =
+                new QueryRegistered(queryId, slugKey, sql, session, group.name(), gatewayWaitMillis);
         queries.register(registration, group, () -> {
             respondWithStatus(context.getState().findQuery(queryId).orElseThrow(), response);
             queries.find(queryId).ifPresent(planner::requestPlan);
@@ -222,6 +229,10 @@ public final class ClientRequests {
                 context.getLog().append(new QueryFailed(queryId, failure), respond);
             }
         });
+    }
+
+    public CommitLeaseToken renewCommitLease(CommitLeaseToken token) {
+        return commitGate.renewLease(token);
     }
 
     public List<QueryStatus> listQueries() {

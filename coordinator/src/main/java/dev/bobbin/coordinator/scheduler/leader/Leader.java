@@ -13,6 +13,7 @@ import dev.bobbin.coordinator.scheduler.capacity.SpoolCapacity;
 import dev.bobbin.coordinator.scheduler.capacity.SpoolQuotas;
 import dev.bobbin.coordinator.scheduler.commit.ChangeCleaner;
 import dev.bobbin.coordinator.scheduler.commit.ChangeCommitter;
+import dev.bobbin.coordinator.scheduler.commit.CommitGate;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryDeadlines;
 import dev.bobbin.coordinator.scheduler.query.QueryResumer;
@@ -106,9 +107,10 @@ final class Leader {
         statementPlanner = new StatementStarter(context, planning, admissionQueue, endedQueries);
         stepPlanner = new StepPlanner(context, planning, tasks, spool, this::describeRun);
         deadlines = new QueryDeadlines(context, queries);
+        CommitGate commitGate = new CommitGate(context, deadlines::checkRunTime);
         requests = new ClientRequests(
-                context, queries, statementQuota, endedQueries, workers, spool, statementPlanner, reporter);
-        committer = new ChangeCommitter(context, catalogChanges, this::describeRun);
+                context, queries, statementQuota, endedQueries, workers, spool, statementPlanner, reporter, commitGate);
+        committer = new ChangeCommitter(context, catalogChanges, commitGate, this::describeRun);
         cleaner = new ChangeCleaner(context, catalogChanges);
         List<QueryRun> inherited = state.getQueries().stream()
                 .filter(query -> !query.hasEnded())

@@ -22,11 +22,7 @@ public final class QueryDeadlines {
 
     /** @throws BobbinException if the session's value is not a duration */
     public static long getMaxRunMillis(Session session) {
-        return Math.min(
-                SessionProperties.getValue(session, SessionProperties.QUERY_MAX_RUN_TIME)
-                        .toMillis(),
-                SessionProperties.getValue(session, SessionProperties.QUERY_MAX_EXECUTION_TIME)
-                        .toMillis());
+        return SessionProperties.getMaxRunTime(session).toMillis();
     }
 
     /** Called when clients and nodes could not reach this leader until now. */
@@ -80,6 +76,11 @@ public final class QueryDeadlines {
                     "The query waited %d s for %s"
                             .formatted(queuedMillis / 1000, run.findWaitReason().orElse("its plan")));
         }
+    }
+
+    /** Checks the time limits of one query at once. */
+    public void checkRunTime(Query query) {
+        queries.find(query.getId()).ifPresent(this::checkRunTime);
     }
 
     private void checkRunTime(QueryRun run) {

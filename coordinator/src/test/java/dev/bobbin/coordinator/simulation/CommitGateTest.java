@@ -1,0 +1,71 @@
+package dev.bobbin.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
+import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.http.protocol.CommitLeaseToken;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The writes of a gateway, whose part in the commit lease the tests play. */
+class CommitGateTest {
+    private static final QuerySpec INSERT =
+            QuerySpec.of(StageSpec.of(0, 2, List.of(), 100).withBehavior(Behavior.WRITES_FILES));
+    private static final Session SESSION = Session.of("user", null, null, 0);
+
+    private final SimulatedCluster cluster = SimulatedCluster.start(new ClusterOptions());
+
+    private CommitLeaseToken renewLease(CommitLeaseToken token) {
+        return cluster.getLeaderRequests().renewCommitLease(token);
+    }
+
+    private void assertStaysUncommitted(SimulatedClient client) {
+        cluster.events.runFor(20_000);
+        assertThat(client.isDone()).isFalse();
+        assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
+    }
+
+    @Test
+    void commitsOnlyWithATokenThatIsRecentAndOfThisTerm() {
+        CommitLeaseToken staleToken = renewLease(CommitLeaseToken.NONE);
+        SimulatedClient client = cluster.submit(INSERT, SESSION, 0L);
+        assertStaysUncommitted(client);
+
+        CommitLeaseToken token = renewLease(staleToken);
+        var _ = renewLease(new CommitLeaseToken(token.term() - 1, token.clockMillis()));
+        assertStaysUncommitted(client);
+
+        var _ = renewLease(renewLease(CommitLeaseToken.NONE));
+        cluster.runUntilDone(client);
+        assertThat(client.failure).isNull();
+        assertThat(cluster.catalog.isCommitted(client.queryId)).isTrue();
+    }
+
+    @Test
+    void aCancellationThatPrecedesTheRenewalStopsTheWrite() {
+        SimulatedClient client = cluster.submit(INSERT, SESSION, 0L);
+        assertStaysUncommitted(client);
+        client.cancel();
+        cluster.runUntilDone(client);
+        var _ = renewLease(renewLease(CommitLeaseToken.NONE));
+        cluster.events.runFor(10_000);
+
+        assertThat(client.failure.name()).isEqualTo("USER_CANCELED");
+        assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
+    }
+
+    @Test
+    void theTimeLimitIncludesTheWaitInTheGateway() {
+        var _ = renewLease(renewLease(CommitLeaseToken.NONE));
+        SimulatedClient client =
+                cluster.submit(INSERT, SESSION.withProperties(Map.of("query_max_run_time", "1h")), 3_600_000L);
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure.name()).isEqualTo("EXCEEDED_TIME_LIMIT");
+        assertThat(client.failure.message()).contains("query_max_run_time");
+        assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
+    }
+}

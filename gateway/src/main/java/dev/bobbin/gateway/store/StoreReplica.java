@@ -1,0 +1,115 @@
+package dev.bobbin.gateway.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A second SQLite file with the rows of the embedded store that clients and operators have had acknowledged. Temporary triggers
+ * write it in the statement that changes the store, and only {@link StoreRepair} reads it.
+ */
+final class StoreReplica {
+    static final String FILE_NAME = "store-replica.sqlite";
+
+    private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
+    private static final List<String> TABLES =
+            List.of("cluster_definition", "routing_rules", "queued_query", "pending_cancellation");
+
+    private StoreReplica() {}
+
+    static Path getFile(Path storeFile) {
+        return storeFile.resolveSibling(FILE_NAME);
+    }
+
+    /** Replaces the content of the replica with that of the store, which may have been migrated or restored from a backup. */
+    static void synchronize(Path storeFile) throws IOException, SQLException {
+        EmbeddedStore.initializeFile(getFile(storeFile));
+        try (Connection connection = DriverManager.getConnection(
+                        EmbeddedStore.formatUrl(storeFile), EmbeddedStore.createConnectionProperties(LOCK_TIMEOUT));
+                Statement statement = connection.createStatement()) {
+            attachReplica(connection, storeFile);
+            statement.execute("BEGIN IMMEDIATE");
+            for (String table : TABLES) {
+                // A trigger cannot qualify a table's name, so the replica's tables have other names.
+                statement.execute("DROP TABLE IF EXISTS replica.replica_" + table);
+                statement.execute("CREATE TABLE replica.replica_%s (source_rowid INTEGER PRIMARY KEY, %s)"
+                        .formatted(table, String.join(", ", listColumns(statement, table))));
+                statement.execute("INSERT INTO replica_%1$s SELECT rowid, * FROM %1$s".formatted(table));
+            }
+            statement.execute("COMMIT");
+        }
+    }
+
+    /** Makes the later writes of {@code connection} also write the replica, if the store has one. */
+    static void installTriggers(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            List<String> files = queryStrings(statement, "SELECT file FROM pragma_database_list WHERE name <> 'temp'");
+            Path storeFile = Path.of(files.getFirst());
+            if (files.size() > 1 || Files.notExists(getFile(storeFile))) {
+                return;
+            }
+            attachReplica(connection, storeFile);
+            for (String table : TABLES) {
+                if (listColumns(statement, "replica_" + table).isEmpty()) {
+                    // The first synchronization has failed.
+                    continue;
+                }
+                String copyRow =
+                        "REPLACE INTO replica_%1$s SELECT rowid, * FROM %1$s WHERE rowid = NEW.rowid".formatted(table);
+                String trigger = "CREATE TEMP TRIGGER %1$s_%2$s AFTER %2$s ON main.%1$s BEGIN %3$s; END";
+                statement.execute(trigger.formatted(table, "INSERT", copyRow));
+                statement.execute(trigger.formatted(table, "UPDATE", copyRow));
+                statement.execute(trigger.formatted(
+                        table, "DELETE", "DELETE FROM replica_%s WHERE source_rowid = OLD.rowid".formatted(table)));
+            }
+        }
+    }
+
+    /** Replaces the rows of {@code target} with those in the replica of {@code storeFile}. */
+    static void restoreTables(Path storeFile, Connection target) throws SQLException {
+        attachReplica(target, storeFile);
+        try (Statement statement = target.createStatement()) {
+            for (String table : TABLES) {
+                List<String> columns = listColumns(statement, "replica_" + table);
+                columns.remove("source_rowid");
+                statement.execute("DELETE FROM " + table);
+                statement.execute("INSERT INTO %1$s (%2$s) SELECT %2$s FROM replica_%1$s"
+                        .formatted(table, String.join(", ", columns)));
+            }
+            statement.execute("DETACH replica");
+        }
+    }
+
+    private static void attachReplica(Connection connection, Path storeFile) throws SQLException {
+        try (PreparedStatement attach = connection.prepareStatement("ATTACH ? AS replica");
+                Statement statement = connection.createStatement()) {
+            attach.setString(1, getFile(storeFile).toString());
+            attach.execute();
+            statement.execute("PRAGMA replica.synchronous = FULL");
+            statement.execute("PRAGMA replica.journal_size_limit = " + EmbeddedStore.MAX_LOG_BYTES);
+        }
+    }
+
+    private static List<String> listColumns(Statement statement, String table) throws SQLException {
+        return queryStrings(statement, "SELECT name FROM pragma_table_info('%s')".formatted(table));
+    }
+
+    private static List<String> queryStrings(Statement statement, String sql) throws SQLException {
+        List<String> values = new ArrayList<>();
+        try (ResultSet rows = statement.executeQuery(sql)) {
+            while (rows.next()) {
+                values.add(rows.getString(1));
+            }
+        }
+        return values;
+    }
+}

@@ -1,0 +1,3 @@
+-- PENDING once a client has polled a detached query, and COMPLETE once a gateway has started it. Otherwise null.
+ALTER TABLE queued_query ADD COLUMN start_state VARCHAR(16);
+CREATE INDEX queued_query_start ON queued_query (outcome_millis) WHERE start_state = 'PENDING';

@@ -1,0 +1,11 @@
+package dev.bobbin.http.protocol;
+
+/** The page tokens of {@code submit_query}, which returns the ID of a query instead of its result. */
+public final class SubmissionTokens {
+    /** A poll starts the query and returns its ID. */
+    public static final long START = -2;
+    /** The last response, which like any last response has no rows. */
+    public static final long END = -1;
+
+    private SubmissionTokens() {}
+}
