@@ -16,6 +16,7 @@ import io.trino.client.StatementClientFactory;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -74,9 +75,9 @@ public final class SqlSession {
             while (statement.isRunning()) {
                 QueryStatusInfo status = statement.currentStatusInfo();
                 listener.onProgress(status);
-                Iterator<List<@Nullable Object>> rows = statement.currentRows().iterator();
+                Iterator<List<Object>> rows = statement.currentRows().iterator();
                 while (decodeNextRow(rows)) {
-                    listener.onRow(status.getColumns(), rows.next());
+                    listener.onRow(status.getColumns(), new ArrayList<>(rows.next()));
                 }
                 advanceStatement(statement);
             }
