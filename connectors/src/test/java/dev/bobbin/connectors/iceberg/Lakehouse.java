@@ -187,7 +187,11 @@ public record Lakehouse(WritableCatalog catalog) {
     }
 
     public Write prepareOptimize(String table) {
-        Compaction compaction = catalog.beginOptimize(createKey(), getTable(table), Expression.TRUE, Long.MAX_VALUE);
+        return prepareOptimize(table, Expression.TRUE);
+    }
+
+    public Write prepareOptimize(String table, Expression filter) {
+        Compaction compaction = catalog.beginOptimize(createKey(), getTable(table), filter, Long.MAX_VALUE);
         List<Column> columns = compaction
                 .source()
                 .getAllColumns()

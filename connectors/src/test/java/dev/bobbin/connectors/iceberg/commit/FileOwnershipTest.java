@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.bobbin.connectors.Scans;
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.TestPredicates;
 import dev.bobbin.connectors.iceberg.Lakehouse;
@@ -15,7 +14,6 @@ import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitResult;
-import dev.bobbin.connectors.write.Compaction;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
@@ -268,9 +266,7 @@ class FileOwnershipTest extends CatalogFixture {
         first.execute(first.prepareRowDelete("u", Expression.TRUE, List.of(List.of(0, 1))));
         Expression inFirstRegion = TestPredicates.compare(Operators.EQUAL, 1, VarcharType.VARCHAR, Value.of("r0"));
 
-        Compaction compaction =
-                first.catalog().beginOptimize(createKey(), first.getTable("u"), inFirstRegion, Long.MAX_VALUE);
-        first.execute(first.writeRows(compaction.write(), Scans.readRows(first.catalog(), compaction.source())));
+        first.execute(first.prepareOptimize("u", inFirstRegion));
 
         assertThat(getMetadata("u").currentSnapshot().deleteManifests(new StorageFileIo(new LocalStorage())))
                 .singleElement()
