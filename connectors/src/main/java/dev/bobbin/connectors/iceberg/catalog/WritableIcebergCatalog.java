@@ -464,6 +464,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         }
         List<String> warnings = calls.call(
                 "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage));
+        warnings.forEach(warning -> LOG.warn("{}: {}", change.target(), warning));
         return new CommitResult.Committed(outcome.rowCount(), warnings);
     }
 
