@@ -88,7 +88,13 @@ final class Conversions {
         for (int i = 0; i < micros.length; i++) {
             long nanos = LittleEndian.getLong(bytes.data(), bytes.starts()[i]);
             long day = LittleEndian.getInt(bytes.data(), bytes.starts()[i] + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
-            micros[i] = Math.addExact(Math.multiplyExact(day, MICROS_PER_DAY), Math.floorDiv(nanos, 1000));
+            try {
+                micros[i] = Math.addExact(Math.multiplyExact(day, MICROS_PER_DAY), Math.floorDiv(nanos, 1000));
+            } catch (ArithmeticException _) {
+                throw new ParquetErrors.TypeMismatchException(
+                        "an INT96 value is %d days from 1970, which is outside the range of a timestamp"
+                                .formatted(day));
+            }
             if (type.precision() < 9 && nanos % 1000 != 0) {
                 throw new ParquetErrors.TypeMismatchException(
                         "an INT96 value has nanoseconds; declare the column as timestamp(9) in _schema.json");

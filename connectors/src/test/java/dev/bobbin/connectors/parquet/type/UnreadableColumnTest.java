@@ -91,5 +91,9 @@ class UnreadableColumnTest {
                 .isEqualTo(new Value.Int128Value(1, 1000L << 32));
         assertThatThrownBy(() -> Conversions.decodeInt96(stored, new TimestampType(6, false), WriterCalendar.GREGORIAN))
                 .hasMessageContaining("timestamp(9)");
+
+        ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, Integer.MIN_VALUE);
+        assertThatThrownBy(() -> Conversions.decodeInt96(stored, nanoseconds, WriterCalendar.GREGORIAN))
+                .hasMessageContaining("outside the range of a timestamp");
     }
 }
