@@ -7,6 +7,8 @@
 - **Fix:** The log records the readers of each query (`Delivery`). The leader lists the unread results, and the gateway reports `DRAINED`
   only without any. `drain` names the queries, and a kill gives a result up. The cache now serves only the gateway's limits, which after a
   failover count a reader again from its next request.
-- **Cost:** A drain waits up to 15 minutes for an abandoned result and 24 hours for a detached one, unless they are killed. Each query logs
-  one more deferred record, and `attach_query` waits for one commit. `log` is at version 4.
+- **Failed attempt:** The end of a reader was first logged up to 100 ms after its last response. A restart of the leader lost such records,
+  and a later drain waited for results that had been read.
+- **Cost:** A drain waits up to 15 minutes for an abandoned result and 24 hours for a detached one, unless they are killed. The last
+  response of each query waits for one more commit, for at most a second, and so does `attach_query`. `log` is at version 4.
 - **Test:** `ClusterDrainIT` and `UnreadResultTest`.

@@ -8,4 +8,5 @@
   are over two seconds old asks the cluster to refuse its statement if it drains. Other statements are never refused, so an activation takes
   effect at once. `remove-cluster` requires `DRAINED` and is covered. Such a gateway keeps its old routing rules, which loses nothing.
 - **Cost:** One log record for each drain and activation.
-- **Test:** `GatewayDrainTest`.
+- **Test:** `GatewayDrainTest`. The tester's script expected the statement to wait in the queue, which needs the store. Its replacement
+  accepts status 503, and also checks that no query started and that an activation reaches that gateway.

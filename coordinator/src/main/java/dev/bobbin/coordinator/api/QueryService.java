@@ -51,11 +51,11 @@ public interface QueryService {
     CompletableFuture<QueryStatus> openReader(QueryId queryId);
 
     /**
-     * Records that a client will request no further page.
+     * Logs that a client will request no further page.
      *
      * @param fullyRead whether it was sent the successful end of the result, which is then freed sooner while spool space is short
      */
-    void closeReader(QueryId queryId, boolean fullyRead);
+    CompletableFuture<Void> closeReader(QueryId queryId, boolean fullyRead);
 
     /**
      * Fails the query with {@code failure} unless it has ended. Completes when its end is in the log. If {@code failure} is

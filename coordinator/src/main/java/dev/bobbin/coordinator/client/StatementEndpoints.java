@@ -35,6 +35,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.http.HttpStatus;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -146,7 +147,7 @@ final class StatementEndpoints {
     HttpReply cancel(HttpCall call) throws InterruptedException {
         QueryId queryId = authorizeRequest(call).queryId();
         ServiceCalls.await(service.cancel(queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled")));
-        service.closeReader(queryId, false);
+        closeReader(queryId, false);
         openResults.remove(queryId);
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
@@ -162,7 +163,7 @@ final class StatementEndpoints {
         }
         response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, isParametric(call, status)));
         if (last) {
-            service.closeReader(queryId, false);
+            closeReader(queryId, false);
             return response.detach();
         }
         response.setRows(Json.MAPPER.writeValueAsBytes(List.of(List.of(queryId))));
@@ -180,7 +181,7 @@ final class StatementEndpoints {
         try {
             return createResultReply(call, status, status.result());
         } catch (BobbinException e) {
-            service.closeReader(status.queryId(), false);
+            closeReader(status.queryId(), false);
             return createResponse(call, status, QueryState.FAILED.name()).fail(e.getFailure());
         }
     }
@@ -210,12 +211,21 @@ final class StatementEndpoints {
         if (!last) {
             return response.continueAt(getPageUri(call, status, nextPageIndex));
         }
-        service.closeReader(status.queryId(), true);
+        closeReader(status.queryId(), true);
         SessionUpdate update = result.sessionUpdate();
         return update == null
                 ? response.succeed()
                 : SessionHeaders.addUpdate(
                         response.succeed(), update, status.queryId(), status.session(), call.getMaxHeaderBytes());
+    }
+
+    /** Precedes the client's last response, since a drain would wait for a reader whose end a failover has lost. */
+    private void closeReader(QueryId queryId, boolean fullyRead) throws InterruptedException {
+        try {
+            ServiceCalls.await(service.closeReader(queryId, fullyRead), MAX_POLL_WAIT);
+        } catch (TimeoutException _) {
+            // A slow log must not withhold the outcome. If the record is lost, the result only counts as unread.
+        }
     }
 
     /** A statement that changes rows returns their number as its one bigint column. */

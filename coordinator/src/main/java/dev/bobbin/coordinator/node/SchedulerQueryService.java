@@ -112,8 +112,8 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public void closeReader(QueryId queryId, boolean fullyRead) {
-        notifyLeader(requests -> requests.closeReader(queryId, fullyRead));
+    public CompletableFuture<Void> closeReader(QueryId queryId, boolean fullyRead) {
+        return callLeader(requests -> requests.closeReader(queryId, fullyRead));
     }
 
     @Override

@@ -41,7 +41,7 @@ class LogLossTest {
         cluster.events.runFor(5000);
         int entryCount = cluster.log.entries.size();
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 600_000));
-        cluster.events.runUntil("the registration", 100, () -> client.queryId != null);
+        cluster.events.runUntil("the registration", 5000, () -> client.queryId != null);
         cluster.log.rollBack(entryCount);
         cluster.events.runFor(5000);
 

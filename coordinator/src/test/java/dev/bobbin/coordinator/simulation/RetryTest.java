@@ -113,14 +113,15 @@ class RetryTest {
                 .isLessThan(500);
     }
 
-    @Test
-    void taskOfAKilledWorkerAvoidsAWorkerThatHasJustStarted() {
-        SimulatedCluster cluster = SimulatedCluster.start(options);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+    void taskOfAKilledWorkerAvoidsAWorkerThatHasJustStarted(int seed) {
+        SimulatedCluster cluster = SimulatedCluster.start(options, seed);
         SimulatedWorker restarted = cluster.workers.getLast();
         restarted.crash(true);
         cluster.runUntilDone(cluster.submit(QuerySpec.createChain(1, 6, 10)));
         cluster.submit(QuerySpec.createChain(1, 3, 60_000));
-        cluster.events.runFor(100);
+        cluster.events.runUntil("the long attempts", 5000, () -> cluster.startedAttempts.size() == 9);
         restarted.start();
         cluster.events.runFor(100);
 

@@ -89,7 +89,9 @@ final class SimulatedClient {
         if (pageIndex == status.result().pageCount()) {
             target.schedule(
                     0,
-                    () -> target.coordinator.findRequests().ifPresent(requests -> requests.closeReader(queryId, true)));
+                    () -> target.coordinator.findRequests().ifPresent(requests -> {
+                        var _ = requests.closeReader(queryId, true);
+                    }));
             finish(null);
             return;
         }

@@ -9,6 +9,7 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Which results a drain of the cluster waits for. */
@@ -84,8 +85,8 @@ class UnreadResultTest {
     }
 
     private void closeReader(SimulatedClient client, boolean fullyRead) {
-        cluster.getLeaderRequests().closeReader(client.queryId, fullyRead);
-        cluster.events.runFor(1000);
+        CompletableFuture<Void> closed = cluster.getLeaderRequests().closeReader(client.queryId, fullyRead);
+        cluster.events.runUntil("the reader to be closed", 1000, closed::isDone);
     }
 
     private void restartFromSnapshots() {

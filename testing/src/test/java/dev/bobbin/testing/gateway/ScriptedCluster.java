@@ -194,10 +194,12 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public void closeReader(QueryId queryId, boolean fullyRead) {
-            ScriptedQuery query = queries.get(queryId);
-            query.fullyRead |= fullyRead;
-            query.hasReader = false;
+        public CompletableFuture<Void> closeReader(QueryId queryId, boolean fullyRead) {
+            return callQuery(queryId, query -> {
+                query.fullyRead |= fullyRead;
+                query.hasReader = false;
+                return completedFuture(null);
+            });
         }
 
         @Override

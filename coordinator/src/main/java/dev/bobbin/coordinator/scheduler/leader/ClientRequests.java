@@ -16,6 +16,7 @@ import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
 import dev.bobbin.coordinator.scheduler.step.StatementStarter;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
+import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.Barrier;
 import dev.bobbin.coordinator.state.LogRecord.ClusterDrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.DrainChanged;
@@ -206,12 +207,15 @@ public final class ClientRequests {
         });
     }
 
-    public void closeReader(QueryId queryId, boolean fullyRead) {
-        context.getState()
+    public CompletableFuture<Void> closeReader(QueryId queryId, boolean fullyRead) {
+        if (context.getState()
                 .findQuery(queryId)
                 .filter(query -> !query.hasFailed()
                         && !query.getDelivery().withReaderClosed(fullyRead).equals(query.getDelivery()))
-                .ifPresent(_ -> context.getLog().appendDeferred(new ReaderClosed(queryId, fullyRead)));
+                .isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return appendRecord(new ReaderClosed(queryId, fullyRead));
     }
 
     public CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure) {
@@ -261,8 +265,12 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<Void> setClusterDraining(boolean draining) {
+        return appendRecord(new ClusterDrainChanged(draining));
+    }
+
+    private CompletableFuture<Void> appendRecord(LogRecord record) {
         CompletableFuture<Void> response = trackResponse(new CompletableFuture<>());
-        context.getLog().append(new ClusterDrainChanged(draining), () -> response.complete(null));
+        context.getLog().append(record, () -> response.complete(null));
         return response;
     }
 
