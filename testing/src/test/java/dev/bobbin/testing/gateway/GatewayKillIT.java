@@ -12,6 +12,8 @@ import dev.bobbin.testing.process.SlowLink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -154,6 +156,20 @@ class GatewayKillIT {
                 return false;
             }
         });
+    }
+
+    @Test
+    void passesOneHeaderForEachOpenPreparedStatement() throws Exception {
+        HttpRequest.Builder request = HttpRequest.newBuilder(client.server().resolve("/v1/statement"))
+                .header("X-Trino-User", "alice")
+                .POST(HttpRequest.BodyPublishers.ofString(PAGING_SQL));
+        for (int index = 0; index < 200; index++) {
+            request.header("X-Trino-Prepared-Statement", "statement" + index + "=SELECT+1");
+        }
+        assertThat(client.http()
+                        .send(request.build(), HttpResponse.BodyHandlers.discarding())
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     @Test
