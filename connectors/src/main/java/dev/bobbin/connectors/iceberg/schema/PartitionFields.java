@@ -35,10 +35,12 @@ public final class PartitionFields {
 
     private PartitionFields() {}
 
-    static PartitionSpec parseSpec(Schema schema, List<String> fields) {
+    /** @param earlierSpecs the table's, whose source IDs are those of {@code schema} */
+    static PartitionSpec parseSpec(Schema schema, List<String> fields, List<PartitionSpec> earlierSpecs) {
+        PartitionFieldNames names = new PartitionFieldNames(schema, earlierSpecs);
         PartitionSpec.Builder builder = PartitionSpec.builderFor(schema).caseSensitive(false);
         try {
-            fields.forEach(field -> addField(builder, field.strip()));
+            fields.forEach(field -> addField(builder, field.strip(), names));
             return builder.build();
         } catch (IllegalArgumentException | ValidationException e) {
             throw new BobbinException(
@@ -48,22 +50,25 @@ public final class PartitionFields {
         }
     }
 
-    private static void addField(PartitionSpec.Builder builder, String field) {
+    private static void addField(PartitionSpec.Builder builder, String field, PartitionFieldNames names) {
         if (IDENTITY.matcher(field).matches()) {
-            builder.identity(unquoteName(field));
+            builder.identity(unquoteName(field), names.chooseName(unquoteName(field), "identity", ""));
             return;
         }
         Matcher call = TRANSFORM.matcher(field);
         checkArgument(call.matches(), "expected a column or a transform such as day(event_time), not %s", field);
         String column = unquoteName(call.group(2));
-        switch (call.group(1).toLowerCase(Locale.ROOT) + (call.group(3) == null ? "" : "[]")) {
-            case "year" -> builder.year(column);
-            case "month" -> builder.month(column);
-            case "day" -> builder.day(column);
-            case "hour" -> builder.hour(column);
-            case "void" -> builder.alwaysNull(column);
-            case "bucket[]" -> builder.bucket(column, Integer.parseInt(call.group(3)));
-            case "truncate[]" -> builder.truncate(column, Integer.parseInt(call.group(3)));
+        String name = call.group(1).toLowerCase(Locale.ROOT);
+        int parameter = call.group(3) == null ? 0 : Integer.parseInt(call.group(3));
+        String transform = call.group(3) == null ? name : name + "[" + parameter + "]";
+        switch (name + (call.group(3) == null ? "" : "[]")) {
+            case "year" -> builder.year(column, names.chooseName(column, transform, "_year"));
+            case "month" -> builder.month(column, names.chooseName(column, transform, "_month"));
+            case "day" -> builder.day(column, names.chooseName(column, transform, "_day"));
+            case "hour" -> builder.hour(column, names.chooseName(column, transform, "_hour"));
+            case "void" -> builder.alwaysNull(column, names.chooseName(column, transform, "_null"));
+            case "bucket[]" -> builder.bucket(column, parameter, names.chooseName(column, transform, "_bucket"));
+            case "truncate[]" -> builder.truncate(column, parameter, names.chooseName(column, transform, "_trunc"));
             default ->
                 throw new IllegalArgumentException(
                         "expected year(c), month(c), day(c), hour(c), void(c), bucket(c, n) or truncate(c, n), not "

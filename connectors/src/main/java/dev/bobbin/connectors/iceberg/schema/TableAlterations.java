@@ -169,7 +169,7 @@ public final class TableAlterations {
             // A replacement assigns the IDs of partition fields as the table's history requires.
             builder.setDefaultPartitionSpec(table.buildReplacement(
                             table.schema(),
-                            PartitionFields.parseSpec(table.schema(), set.partitioning()),
+                            PartitionFields.parseSpec(table.schema(), set.partitioning(), table.specs()),
                             SortOrder.unsorted(),
                             table.location(),
                             Map.of())

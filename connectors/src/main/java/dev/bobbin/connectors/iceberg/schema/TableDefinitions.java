@@ -68,7 +68,6 @@ public final class TableDefinitions {
             TableDefinition definition, @Nullable TableMetadata base, String location, boolean ownsLocation) {
         int formatVersion = getFormatVersion(definition.formatVersion(), base);
         Schema schema = createSchema(definition, base);
-        PartitionSpec spec = PartitionFields.parseSpec(schema, definition.partitioning());
         SortOrder order = SortFields.parseOrder(schema, definition.sortedBy());
         Map<String, String> properties =
                 new TreeMap<>(Map.of(TableProperties.FORMAT_VERSION, String.valueOf(formatVersion)));
@@ -82,14 +81,18 @@ public final class TableDefinitions {
             properties.put(OWNED_LOCATION_PROPERTY, location);
         }
         if (base == null) {
+            PartitionSpec spec = PartitionFields.parseSpec(schema, definition.partitioning(), List.of());
             // A REST catalog learns the definition when the table is staged, so only later changes are sent.
             return TableMetadata.buildFrom(TableMetadata.newTableMetadata(schema, spec, order, location, properties))
                     .discardChanges()
                     .build();
         }
         try {
-            TableMetadata replacement = TableMetadata.buildFrom(dropRetypedColumns(base, schema)
-                            .buildReplacement(schema, spec, order, location, properties))
+            TableMetadata kept = dropRetypedColumns(base, schema);
+            PartitionSpec spec =
+                    PartitionFields.parseSpec(assignIds(schema, kept), definition.partitioning(), kept.specs());
+            TableMetadata replacement = TableMetadata.buildFrom(
+                            kept.buildReplacement(schema, spec, order, location, properties))
                     .removeProperties(definition.comment() == null ? Set.of(COMMENT_PROPERTY) : Set.of())
                     .build();
             return checkReadable(SchemaProperties.updateProperties(base.schema(), replacement));
@@ -106,8 +109,7 @@ public final class TableDefinitions {
      * sort orders would then refer to a type that they cannot transform.
      */
     private static TableMetadata dropRetypedColumns(TableMetadata base, Schema replacement) {
-        Schema assigned = TypeUtil.assignFreshIds(
-                replacement, base.schema(), new AtomicInteger(base.lastColumnId())::incrementAndGet);
+        Schema assigned = assignIds(replacement, base);
         List<Types.NestedField> keptColumns = base.schema().columns().stream()
                 .filter(column -> TypeUtil.indexById(Types.StructType.of(column)).values().stream()
                         .noneMatch(field -> isRetyped(field.type(), assigned.findType(field.fieldId()))))
@@ -120,6 +122,12 @@ public final class TableDefinitions {
                         SortOrder.unsorted(),
                         base.location(),
                         Map.of());
+    }
+
+    /** Returns {@code replacement} with the field IDs that it gets when it replaces the schema of {@code base}. */
+    private static Schema assignIds(Schema replacement, TableMetadata base) {
+        return TypeUtil.assignFreshIds(
+                replacement, base.schema(), new AtomicInteger(base.lastColumnId())::incrementAndGet);
     }
 
     private static boolean isRetyped(Type type, @Nullable Type newType) {

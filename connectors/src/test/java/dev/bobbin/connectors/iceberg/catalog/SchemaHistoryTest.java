@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.ColumnDefinition;
@@ -16,6 +17,7 @@ import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -125,6 +127,33 @@ class SchemaHistoryTest extends SharedTableFixture {
                                 SaveMode.FAIL,
                                 List.of(List.of(latin1))))
                 .hasMessageContaining("is not valid UTF-8");
+    }
+
+    @Test
+    void givesEachPartitionFieldOfTheHistoryItsOwnName() {
+        addColumn("name_trunc");
+        for (String field : List.of("bucket(id, 4)", "bucket(id, 8)", "bucket(id, 4)", "truncate(name, 2)")) {
+            alter(new TableAlteration.SetProperties(List.of(field), null, null));
+        }
+        Lakehouse lake = getLakehouse();
+        lake.execute(lake.prepareCreate(
+                "t",
+                Lakehouse.defineTable(getTable().getColumns(), "bucket(id, 8)", "bucket(id, 16)"),
+                SaveMode.REPLACE,
+                List.of()));
+        table.refresh();
+        assertThat(table.specs().values().stream()
+                        .flatMap(spec -> spec.fields().stream())
+                        .distinct())
+                .extracting(PartitionField::name)
+                .containsExactlyInAnyOrder("id_bucket", "id_bucket_2", "Name_trunc_2", "id_bucket_3");
+    }
+
+    @Test
+    @ExpectedFailure("partition-field-name-collision")
+    void addsAColumnWithTheNameOfAPartitionField() {
+        alter(new TableAlteration.SetProperties(List.of("bucket(id, 4)"), null, null));
+        assertThatCode(() -> addColumn("id_bucket")).doesNotThrowAnyException();
     }
 
     /** Returns the ID of the snapshot before the replacement, which is also the branch {@code old}. */
