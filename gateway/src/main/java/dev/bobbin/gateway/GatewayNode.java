@@ -6,6 +6,7 @@ import dev.bobbin.gateway.api.AdminApi;
 import dev.bobbin.gateway.api.ApiRoutes;
 import dev.bobbin.gateway.api.CommitLeaseRenewer;
 import dev.bobbin.gateway.api.PendingCancellations;
+import dev.bobbin.gateway.api.PendingStarts;
 import dev.bobbin.gateway.api.ProcedureCalls;
 import dev.bobbin.gateway.api.QueryApi;
 import dev.bobbin.gateway.api.StatementProxy;
@@ -94,8 +95,18 @@ public final class GatewayNode implements AutoCloseable {
         PendingCancellations cancellations = new PendingCancellations(database, settings);
         components.register(cancellations::close);
         components.register(new CommitLeaseRenewer(clusters, cancellations)::close);
+        PendingStarts starts = new PendingStarts(clusters, cancellations);
+        components.register(starts::close);
         new StatementProxy(
-                        configuration, authenticator, settings, dispatcher, queue, procedures, cancellations, registry)
+                        configuration,
+                        authenticator,
+                        settings,
+                        dispatcher,
+                        queue,
+                        procedures,
+                        cancellations,
+                        starts,
+                        registry)
                 .addTo(routes);
         ApiRoutes apiRoutes = new ApiRoutes(routes, authenticator);
         new AdminApi(clusters, settings, settingsStore).addTo(apiRoutes);

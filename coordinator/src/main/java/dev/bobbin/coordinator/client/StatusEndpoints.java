@@ -13,6 +13,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
+import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.Json;
@@ -116,10 +117,12 @@ final class StatusEndpoints {
                         HttpStatus.CONFLICT_409, "Query " + queryId + " has finished or is committing its change");
     }
 
-    /** Starts a detached query in place of its client's first poll. */
+    /** Starts a detached query in place of its client's first poll. Any other query waits for its client. */
     HttpReply startQuery(HttpCall call) throws InterruptedException {
-        QueryId queryId = ServiceCalls.getAuthorizedStatus(service, call).queryId();
-        ServiceCalls.await(service.start(queryId, Duration.ZERO));
+        QueryStatus status = ServiceCalls.getAuthorizedStatus(service, call);
+        if (SessionProperties.getValue(status.session(), SessionProperties.DETACHED)) {
+            ServiceCalls.await(service.start(status.queryId(), Duration.ZERO));
+        }
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 

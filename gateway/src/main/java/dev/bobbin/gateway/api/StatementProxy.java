@@ -64,6 +64,7 @@ public final class StatementProxy {
     private final QueryQueue queue;
     private final ProcedureCalls procedures;
     private final PendingCancellations cancellations;
+    private final PendingStarts starts;
     private final Optional<String> publicUri;
     private final Duration holdTime;
     private final Duration failoverTimeout;
@@ -77,6 +78,7 @@ public final class StatementProxy {
             QueryQueue queue,
             ProcedureCalls procedures,
             PendingCancellations cancellations,
+            PendingStarts starts,
             MeterRegistry registry) {
         this.authenticator = authenticator;
         this.settings = settings;
@@ -84,6 +86,7 @@ public final class StatementProxy {
         this.queue = queue;
         this.procedures = procedures;
         this.cancellations = cancellations;
+        this.starts = starts;
         publicUri = configuration.find(GatewayConfig.PUBLIC_URI).map(uri -> uri.replaceFirst("/+$", ""));
         holdTime = configuration.get(GatewayConfig.HOLD_TIME);
         failoverTimeout = configuration.get(GatewayConfig.FAILOVER_TIMEOUT);
@@ -180,6 +183,9 @@ public final class StatementProxy {
         Optional<HttpReply> reply = cluster.getLeader()
                 .send(request, Deadline.after(holdTime), () -> cancellations.deliverBeforePoll(call.getQueryId()));
         if (reply.isEmpty()) {
+            if (call.getPath().endsWith("/0")) {
+                starts.addStart(cluster, call.getQueryId(), request.headers());
+            }
             return createHoldReply(
                     call,
                     cluster.getLeader().getOutageDuration(),

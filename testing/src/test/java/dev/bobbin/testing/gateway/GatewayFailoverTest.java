@@ -179,4 +179,19 @@ class GatewayFailoverTest {
         assertThat(client.getStatus("DELETE", getNextPath(withId))).isEqualTo(204);
         assertThat(deployment.getQuery(withId).end).isNotDone();
     }
+
+    @Test
+    void startsADetachedQueryWhoseOnlyPollWasHeld() {
+        start(Map.of());
+        JsonNode attended = client.post("wait");
+        JsonNode detached =
+                client.withHeader("X-Trino-Session", "detached=true").post("wait");
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        client.poll(attended);
+        client.poll(detached);
+        cluster.setLeader(1);
+
+        Await.until(() -> deployment.getQuery(detached).started);
+        assertThat(deployment.getQuery(attended).started).isFalse();
+    }
 }
