@@ -1,6 +1,7 @@
 # Journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed.
+[`bugs/`](bugs/) has one file for each bug: who found it, its cause, its fix, what that cost, and its test.
 
 - [Finding slow operators with analyst queries](analyst-queries.md)
 - [The analyzer](analyzer.md)
