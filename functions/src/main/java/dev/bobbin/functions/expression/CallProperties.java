@@ -39,16 +39,28 @@ public final class CallProperties {
 
     /** Returns whether evaluating {@code expression} on more rows than the query asks for risks an error, overflow aside. */
     public static boolean rejectsOrdinaryValues(Expression expression) {
+        return containsUncaughtCall(expression, PartialCalls::isPartial);
+    }
+
+    /**
+     * Returns whether {@code expression} {@link #rejectsOrdinaryValues rejects ordinary values} by dividing, parsing or subscripting.
+     * Queries commonly guard those, whereas another function is more often a guard or a join key itself.
+     */
+    public static boolean needsGuard(Expression expression) {
+        return containsUncaughtCall(expression, PartialCalls::needsGuard);
+    }
+
+    private static boolean containsUncaughtCall(Expression expression, Predicate<Call> predicate) {
         if (expression instanceof Call call) {
             if (call.name().equals(Operators.TRY)) {
                 return canFailExplicitly(call);
             }
-            if (PartialCalls.isPartial(call)) {
+            if (predicate.test(call) || failsExplicitly(call)) {
                 return true;
             }
         }
         for (Expression child : Expressions.getChildren(expression)) {
-            if (rejectsOrdinaryValues(child)) {
+            if (containsUncaughtCall(child, predicate)) {
                 return true;
             }
         }

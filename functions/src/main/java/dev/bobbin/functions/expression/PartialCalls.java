@@ -34,7 +34,8 @@ final class PartialCalls {
             crc32 md5 sha1 sha256 sha512 to_base64 to_hex to_utf8 url_encode xxhash64 json_format
             day_of_week day_of_year hour last_day_of_month millisecond minute second to_iso8601 to_milliseconds to_unixtime
             week year_of_week timezone timezone_hour timezone_minute
-            all_match any_match array_distinct cardinality filter flatten map_keys map_values none_match transform transform_values""");
+            all_match any_match array_distinct cardinality filter flatten map_keys map_values none_match transform transform_values
+            contains murmur3 translate""");
 
     /** These reject only values of their first argument, which is a unit. */
     private static final Set<String> UNIT_FUNCTIONS = splitNames("date_add date_diff date_trunc");
@@ -45,7 +46,23 @@ final class PartialCalls {
             regexp_count regexp_extract regexp_extract_all regexp_like regexp_replace regexp_split json_extract json_extract_scalar
             from_unixtime from_utf8""");
 
+    private static final Set<String> GUARDED_FUNCTIONS = splitNames("""
+            $divide $modulus $subscript date date_parse parse_datetime from_iso8601_date from_iso8601_timestamp
+            from_iso8601_timestamp_nanos json_parse from_base from_base32 from_base64 from_base64url from_hex""");
+
     private PartialCalls() {}
+
+    static boolean needsGuard(Call call) {
+        if (!call.name().equals(Operators.CAST)) {
+            return GUARDED_FUNCTIONS.contains(call.name()) && isPartial(call);
+        }
+        Type source = call.arguments().getFirst().type();
+        return isPartial(call) && (Types.isText(source) || source == SimpleType.JSON || hasSmallRange(call.type()));
+    }
+
+    private static boolean hasSmallRange(Type type) {
+        return type == SimpleType.TINYINT || type == SimpleType.SMALLINT;
+    }
 
     /** An invalid literal fails for every row, so no guard can have excluded it. */
     static boolean isPartial(Call call) {
@@ -58,7 +75,7 @@ final class PartialCalls {
                 !Types.isFloatingPoint(call.type())
                         && !(arguments.get(1) instanceof Literal divisor && !isZero(divisor.value()));
             case Operators.CAST, "date" -> isPartialCast(arguments.getFirst().type(), call.type());
-            case Operators.FAIL -> true;
+
             // Only the array index 0 is invalid, and a row pattern locates no row there.
             case "element_at" ->
                 arguments.getFirst().type() instanceof ArrayType
@@ -88,11 +105,10 @@ final class PartialCalls {
             return Streams.zip(from.getFieldTypes().stream(), to.getFieldTypes().stream(), PartialCalls::isPartialCast)
                     .anyMatch(Boolean::booleanValue);
         }
-        boolean hasSmallRange = target == SimpleType.TINYINT || target == SimpleType.SMALLINT;
         return !(TypeCoercion.canCoerce(source, target)
                 || (Types.isText(source) && Types.isText(target))
                 || (Types.isDateTime(source) && Types.isDateTime(target))
-                || (Types.isNumeric(source) && Types.isNumeric(target) && !hasSmallRange)
+                || (Types.isNumeric(source) && Types.isNumeric(target) && !hasSmallRange(target))
                 || source == SimpleType.BOOLEAN
                 || (source != SimpleType.JSON && target.equals(VarcharType.VARCHAR)));
     }

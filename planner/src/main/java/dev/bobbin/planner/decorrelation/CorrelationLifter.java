@@ -16,7 +16,6 @@ import dev.bobbin.planner.logical.ComputeBuilder;
 import dev.bobbin.planner.logical.ComputeNode;
 import dev.bobbin.planner.logical.Equality;
 import dev.bobbin.planner.logical.ExpandNode;
-import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
@@ -127,7 +126,7 @@ final class CorrelationLifter {
         for (Expression conjunct : input.conjuncts()) {
             Optional<Equality> equality = Equality.find(conjunct, otherIds, innerIds);
             if (equality.isPresent()
-                    && !CallProperties.rejectsOrdinaryValues(equality.get().right())) {
+                    && !CallProperties.needsGuard(equality.get().right())) {
                 ColumnReference key = compute.add(equality.get().right());
                 keys.add(key);
                 conjuncts.add(
@@ -148,12 +147,7 @@ final class CorrelationLifter {
         for (Expression conjunct : conjuncts) {
             (Columns.readsAny(conjunct, outerIds) ? lifted : local).add(conjunct);
         }
-        if (!lifted.isEmpty()) {
-            // The correlation may be what excludes the rows on which a local conjunct fails.
-            local.stream().filter(ExpressionProperties::canDefer).forEach(lifted::add);
-            local.replaceAll(
-                    conjunct -> ExpressionProperties.canDefer(conjunct) ? Calls.acceptFailingRows(conjunct) : conjunct);
-        }
+
         return new Lifted(FilterNode.create(input.node(), local), input.domain(), lifted);
     }
 

@@ -56,11 +56,12 @@ public final class Decorrelator {
             SharedCorrelation shared = new SharedCorrelation(join.left(), join.right(), allocator);
             return decorrelate(join.withSides(shared.getOuter(), shared.rewrite(join.right())));
         }
-        boolean isExact = DomainBuilder.needsExactDomain(join.right());
+        boolean isExact = DomainBuilder.needsExactDomain(join.left(), join.right());
         CorrelationLifter.Lifted lifted =
                 new CorrelationLifter(allocator, this, join.left(), isExact).lift(join.right());
         if (!DomainBuilder.canBuild(join.left(), lifted.domain().keySet(), isExact)) {
-            return RowwiseDecorrelator.supports(join.left(), join.right())
+            return !DomainBuilder.canBuild(join.left(), lifted.domain().keySet(), false)
+                            && RowwiseDecorrelator.supports(join.left(), join.right())
                     ? new RowwiseDecorrelator(allocator).decorrelate(join)
                     : decorrelate(join.withSides(SharedNode.create(join.left()), join.right()));
         }
@@ -75,11 +76,12 @@ public final class Decorrelator {
 
     /** Groups by the correlation. An outer row without a group gets the results for no rows, such as a count of 0. */
     private LogicalNode joinGlobalAggregate(LogicalNode outer, AggregateNode aggregate) {
-        boolean isExact = DomainBuilder.needsExactDomain(aggregate);
+        boolean isExact = DomainBuilder.needsExactDomain(outer, aggregate);
         CorrelationLifter lifter = new CorrelationLifter(allocator, this, outer, isExact);
         CorrelationLifter.Grouped grouped = lifter.group(lifter.lift(aggregate.input()));
         if (!DomainBuilder.canBuild(outer, grouped.lifted().domain().keySet(), isExact)) {
-            return RowwiseDecorrelator.supports(outer, aggregate)
+            return !DomainBuilder.canBuild(outer, grouped.lifted().domain().keySet(), false)
+                            && RowwiseDecorrelator.supports(outer, aggregate)
                     ? new RowwiseDecorrelator(allocator)
                             .decorrelate(new JoinNode(JoinKind.INNER, outer, aggregate, List.of()))
                     : joinGlobalAggregate(SharedNode.create(outer), aggregate);

@@ -30,6 +30,9 @@ import java.util.List;
  */
 final class DomainBuilder {
 
+    /** An exact domain copies the outer query with its earlier sub-queries, so a series of them would grow exponentially. */
+    private static final int MAX_EXACT_NODE_COUNT = 100;
+
     private DomainBuilder() {}
 
     /** Returns whether a copy of {@code outer}, which may get another plan, is sure to have the same values in {@code columns}. */
@@ -42,15 +45,20 @@ final class DomainBuilder {
         return Reproducibility.canCopy(ColumnPruner.prune(isExact ? outer : findSource(outer, ids), ids));
     }
 
-    /** Returns {@code outer}, with the same outputs, in a form for which {@link #canBuild} holds for an exact domain. */
+    /** Returns {@code outer}, with the same outputs, in a form for which {@link #canBuild} holds for a superset. */
     static LogicalNode prepareOuter(LogicalNode outer, Collection<ColumnReference> columns) {
-        return canBuild(outer, columns, true) ? outer : SharedNode.create(outer);
+        return canBuild(outer, columns, false) ? outer : SharedNode.create(outer);
     }
 
-    /** Returns whether {@code subquery} can fail for a value that only a dropped outer row has. */
-    static boolean needsExactDomain(LogicalNode subquery) {
+    /** Returns whether {@code subquery} can fail for a value that only a dropped row of {@code outer} has. */
+    static boolean needsExactDomain(LogicalNode outer, LogicalNode subquery) {
+        BitSet outerIds = outer.getOutputIds();
         return LogicalNodes.anyMatch(
-                subquery, node -> node.getExpressions().stream().anyMatch(CallProperties::rejectsOrdinaryValues));
+                        subquery,
+                        node -> node.getExpressions().stream()
+                                .anyMatch(expression -> Columns.readsAny(expression, outerIds)
+                                        && CallProperties.rejectsOrdinaryValues(expression)))
+                && LogicalNodes.countNodes(outer) <= MAX_EXACT_NODE_COUNT;
     }
 
     /** Returns the domain with one new column for each of {@code columns}. */

@@ -94,7 +94,7 @@ final class SharedCorrelation {
     private Replacement joinDomain(LogicalRelation rows) {
         LogicalNode node = rewrite(exact.rewrite(rows.node()));
         List<ColumnReference> columns = Columns.retain(outerColumns, LogicalNodes.getReferencedIds(node));
-        LogicalRelation domain = DomainBuilder.build(outer, columns, true, allocator);
+        LogicalRelation domain = DomainBuilder.build(outer, columns, false, allocator);
         LogicalNode joined = new Decorrelator(allocator)
                 .joinLateral(
                         domain.node(), LogicalNodes.renameAll(node, CorrelationLifter.zip(columns, domain.columns())));

@@ -68,10 +68,8 @@ final class JoinGraph {
 
     JoinGraph(LogicalNode root) {
         addNode(root);
-        conjuncts.stream().filter(ExpressionProperties::isMovable).forEach(this::addMovable);
-        conjuncts.stream()
-                .filter(conjunct -> !ExpressionProperties.isMovable(conjunct))
-                .forEach(this::addImmovable);
+        conjuncts.stream().filter(this::canReorder).forEach(this::addMovable);
+        conjuncts.stream().filter(conjunct -> !canReorder(conjunct)).forEach(this::addImmovable);
         edges.forEach(edge ->
                 conditions.add(new Condition(Expressions.getReferencedColumns(edge.conjunct()), edge.vertices())));
         for (int index = 0; index < vertices.size(); index++) {
@@ -230,8 +228,8 @@ final class JoinGraph {
         if (required.isEmpty()) {
             required.set(firstVertex);
         }
-        // A condition that can fail must see only the rows that it saw before.
-        if (!attachment.getExpressions().stream().allMatch(ExpressionProperties::isMovable)) {
+        // A condition that needs a guard must see only the rows that it saw before.
+        if (!attachment.getExpressions().stream().allMatch(JoinGraph::isUnguarded)) {
             required.set(firstVertex, vertices.size());
         }
         addVertex(
@@ -248,6 +246,16 @@ final class JoinGraph {
         return definitions.isEmpty()
                 ? expression
                 : Expressions.replaceColumns(expression, column -> definitions.getOrDefault(column, column));
+    }
+
+    /** Deferring a condition between vertices can make their join quadratic, so that is done only if it needs a guard. */
+    private boolean canReorder(Expression conjunct) {
+        return ExpressionProperties.isMovable(conjunct)
+                || (isUnguarded(conjunct) && findVertices(List.of(conjunct)).cardinality() > 1);
+    }
+
+    private static boolean isUnguarded(Expression expression) {
+        return CallProperties.isDeterministic(expression) && !CallProperties.needsGuard(expression);
     }
 
     private void addMovable(Expression conjunct) {
@@ -295,7 +303,7 @@ final class JoinGraph {
         } else {
             BitSet required = (BitSet) edge.vertices().clone();
             Expressions.getChildren(conjunct).stream()
-                    .filter(CallProperties::rejectsOrdinaryValues)
+                    .filter(CallProperties::needsGuard)
                     .forEach(side -> required.or(findJoinableVertices(findVertices(List.of(side)))));
             edges.add(new Edge(conjunct, required, edge.sides()));
         }

@@ -8,8 +8,8 @@ import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.cost.Estimator;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.Columns;
-import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.LogicalNode;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -50,11 +50,22 @@ final class ConjunctOrder {
                 sorted,
                 conjuncts.stream()
                         .filter(conjunct -> !canReorder(conjunct))
-                        .sorted(Comparator.comparing(conjunct -> !ExpressionProperties.isMovable(conjunct)))
+                        .sorted(Comparator.comparing(ConjunctOrder::mustRunLast)
+                                .thenComparing(conjunct -> !isEarlyCopy(conjunct)))
                         .toList());
     }
 
-    /** A conjunct that can overflow must follow those that are written before it, which may guard it. */
+    private static boolean mustRunLast(Expression conjunct) {
+        return CallProperties.needsGuard(conjunct) || !CallProperties.isDeterministic(conjunct);
+    }
+
+    /** Returns whether {@code conjunct} is {@code coalesce(TRY(condition), ...)}, which stands in for a deferred condition. */
+    private static boolean isEarlyCopy(Expression conjunct) {
+        return Calls.isCall(conjunct, Operators.COALESCE)
+                && Calls.isCall(Expressions.getChildren(conjunct).getFirst(), Operators.TRY);
+    }
+
+    /** A conjunct that can fail must follow those that are written before it, which may guard it. */
     private static boolean canReorder(Expression conjunct) {
         return CallProperties.isDeterministic(conjunct) && !CallProperties.canFail(conjunct);
     }

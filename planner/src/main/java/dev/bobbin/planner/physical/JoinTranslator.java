@@ -95,16 +95,16 @@ final class JoinTranslator {
         return new Translated(shouldSwap(physical, sizeRatio) ? physical.swapSides() : physical, outputs);
     }
 
-    /** A key is computed for every row of its side, so one that can fail is used only if there is no other. */
+    /** A key is computed for every row of its side, so one that needs a guard is used only if there is no other. */
     private static List<Equality> extractKeys(JoinNode join, List<Expression> residual) {
         BitSet leftIds = join.left().getOutputIds();
         BitSet rightIds = join.right().getOutputIds();
         List<Expression> conjuncts = new ArrayList<>(join.conjuncts());
-        conjuncts.sort(Comparator.comparing(CallProperties::rejectsOrdinaryValues));
+        conjuncts.sort(Comparator.comparing(CallProperties::needsGuard));
         List<Equality> keys = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
             Equality.find(conjunct, leftIds, rightIds)
-                    .filter(_ -> keys.isEmpty() || !CallProperties.rejectsOrdinaryValues(conjunct))
+                    .filter(_ -> keys.isEmpty() || !CallProperties.needsGuard(conjunct))
                     .ifPresentOrElse(keys::add, () -> residual.add(conjunct));
         }
         if (join.mark() != null && join.mark().comparison() != null) {

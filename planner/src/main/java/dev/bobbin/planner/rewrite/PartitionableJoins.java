@@ -162,7 +162,7 @@ public final class PartitionableJoins {
         for (Expression conjunct : join.conjuncts()) {
             List<Expression> disjuncts = Calls.splitDisjuncts(conjunct);
             if (disjuncts.size() > MAX_DISJUNCT_COUNT
-                    || !ExpressionProperties.isMovable(conjunct)
+                    || CallProperties.needsGuard(conjunct)
                     || disjuncts.stream()
                             .anyMatch(disjunct -> join.withConjuncts(Expressions.splitConjuncts(disjunct))
                                     .getEqualities()

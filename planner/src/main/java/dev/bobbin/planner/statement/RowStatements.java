@@ -27,6 +27,9 @@ public final class RowStatements {
     static PlannedStatement planInsert(Insert node, AnalysisContext context) {
         ChangeTargets targets = new ChangeTargets(node, context);
         Target target = targets.resolveExistingTable(node.getTable(), "Inserting into");
+        context.setTargetColumns(() -> context.getResolver().getDefinition(target.name(), node).columns().stream()
+                .map(ColumnDefinition::toColumn)
+                .toList());
         Relation rows = QueryAnalyzer.analyzeQuery(node.getQuery(), context);
         WritePlan write =
                 targets.begin(key -> target.catalog().beginInsert(key, target.getSchema(), target.getTable()));

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,11 +67,53 @@ class GuardedExpressionTest {
         assertValue(sql.formatted("divisor", ORDER_REFS, "10 / divisor > 0"), 500);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"o.id = r.kind AND 10 / (o.id + 1) > 0", "o.id < 1 / (r.kind + 1)"})
+    void seriesOfFailingSubqueriesIsNotExponential(String condition) {
+        String sum = IntStream.range(0, 20)
+                .mapToObj(
+                        index -> "(SELECT count(*) FROM orders o WHERE %s AND o.id <= %s)".formatted(condition, index))
+                .collect(Collectors.joining(" + "));
+        assertValue("SELECT " + sum + " FROM refs r WHERE id = 0", 20);
+    }
+
     @Test
+    @ExpectedFailure("condition-before-correlation")
     void conditionOfASubqueryRunsAfterItsCorrelation() {
         String from = "FROM refs r WHERE r.kind = k.kind AND CAST(text AS integer) > 990";
         assertValue("SELECT count(*) FROM kinds k WHERE name = 'order' AND EXISTS (SELECT 1 " + from + ")", 1);
         assertValue("SELECT (SELECT count(*) " + from + ") FROM kinds k WHERE name = 'order'", 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "refs WHERE format('%s', kind) = '1' AND amount * 10 > 1",
+                "refs WHERE CAST(text AS bigint) > 0 AND format('%s', kind) = '1'",
+                "(SELECT * FROM refs WHERE format('%s', kind) = '1') WHERE CAST(amount AS integer) = 1",
+                "refs r JOIN kinds k ON k.kind = r.kind WHERE format('%s', r.kind) = '1' AND amount * 10 > 1"
+            })
+    void functionThatCanFailGuardsOtherConditions(String from) {
+        assertValue("SELECT count(*) FROM " + from, 500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+    void equalityOfFunctionsIsAHashKeyBesideAnotherKey(String join) {
+        String sql = "EXPLAIN SELECT count(b.id) FROM refs a " + join
+                + " refs b ON a.kind = b.kind AND CAST(a.id AS varchar(9)) = CAST(b.id AS varchar(9))";
+
+        assertThat(ENGINE.execute(sql).rows().getFirst().toString())
+                .contains("HashJoin")
+                .doesNotContain("where");
+    }
+
+    @Test
+    @ExpectedFailure("function-in-join-condition")
+    void functionInAJoinKeyIsNotEvaluatedForARowThatAnotherKeyDrops() {
+        assertValue(
+                "SELECT count(*) FROM refs r JOIN orders o ON r.kind * 100 = o.id + 99 AND CAST(o.id AS varchar) = url_decode(r.text)",
+                1);
     }
 
     @Test

@@ -60,6 +60,7 @@ public final class RowChangeAnalyzer {
         table = context.findTable(name, null, statement)
                 .orElseThrow(() -> context.getResolver().createNotFoundError(name, statement, List.of()));
         target = RelationAnalyzer.scanTable(name, table, context);
+        context.setTargetColumns(table::getColumns);
     }
 
     public Table getTable() {

@@ -179,8 +179,11 @@ public final class ExpressionAnalyzer {
     }
 
     private static Expression analyzeArray(Array node, ExpressionScope scope) {
-        List<Expression> elements =
-                ExpressionFactory.coerceToCommonType(analyzeAll(node.getValues(), scope), node, "All ARRAY elements");
+        List<Expression> elements = ExpressionFactory.coerceToCommonType(
+                RowAlignment.alignValues(
+                        analyzeAll(node.getValues(), scope), node, scope.lambdaDepth(), scope.context()),
+                node,
+                "All ARRAY elements");
         Type elementType =
                 elements.isEmpty() ? SimpleType.UNKNOWN : elements.getFirst().type();
         return new Call(Operators.ARRAY, elements, new ArrayType(elementType));

@@ -83,7 +83,7 @@ public final class StoredValues {
         return convertValue(value, target, 0);
     }
 
-    private static Expression convertValue(Expression value, Type target, int lambdaDepth) {
+    static Expression convertValue(Expression value, Type target, int lambdaDepth) {
         if (!containsPair(
                 value.type(), target, (from, to) -> displacesField(from, to) || (from == DOUBLE && to == REAL))) {
             return cast(value, target);
@@ -181,7 +181,7 @@ public final class StoredValues {
                         () -> IntStream.range(0, source.fields().size()).boxed().toList());
     }
 
-    private static List<String> listNames(RowType row) {
+    static List<String> listNames(RowType row) {
         return row.fields().stream()
                 .map(field -> Strings.nullToEmpty(field.name()).toLowerCase(Locale.ROOT))
                 .toList();

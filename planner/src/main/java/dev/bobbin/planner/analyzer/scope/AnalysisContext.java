@@ -4,11 +4,13 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PARAMETER_USAG
 import static dev.bobbin.planner.syntax.SemanticErrorCode.QUERY_HAS_TOO_MANY_STAGES;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
+import com.google.common.base.Suppliers;
 import dev.bobbin.connectors.Table;
 import dev.bobbin.connectors.TableVersion;
 import dev.bobbin.core.error.Redaction;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
@@ -49,6 +51,7 @@ public final class AnalysisContext {
     private final Map<TableKey, Optional<Table>> tables = new LinkedHashMap<>();
     private final Map<NodeRef<Parameter>, Type> inferredTypes = new HashMap<>();
     private final List<Table> readTables = new ArrayList<>();
+    private Supplier<List<Column>> targetColumns = List::of;
     private NameContext names;
     private int symbolCount;
     private int relationCount;
@@ -75,6 +78,15 @@ public final class AnalysisContext {
     /** Returns the text that the statement was parsed from, which for EXECUTE is that of the prepared statement. */
     public ParsedStatement getSource() {
         return source;
+    }
+
+    public void setTargetColumns(Supplier<List<Column>> columns) {
+        targetColumns = Suppliers.memoize(columns::get);
+    }
+
+    /** Returns the columns of the table that the statement assigns to, or none inside a view, whose meaning does not depend on them. */
+    public List<Column> getTargetColumns() {
+        return names.enclosingViews().isEmpty() ? targetColumns.get() : List.of();
     }
 
     public TableResolver getResolver() {
