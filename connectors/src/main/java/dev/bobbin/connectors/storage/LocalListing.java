@@ -98,7 +98,7 @@ final class LocalListing extends SimpleFileVisitor<Path> {
             return FileVisitResult.CONTINUE;
         }
         if (!attributes.isRegularFile()) {
-            throw new IOException(path + " is not a regular file");
+            throw new IrregularFileException(path);
         }
         visitedPaths.add(new VisitedPath(path, attributes.fileKey()));
         return FileVisitResult.CONTINUE;

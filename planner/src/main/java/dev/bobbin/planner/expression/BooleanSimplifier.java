@@ -130,7 +130,7 @@ public final class BooleanSimplifier {
                 terms.stream().<Set<Expression>>map(HashSet::new).toList();
         Set<Expression> common = terms.getFirst().stream()
                 .filter(factor -> factorSets.stream().allMatch(factors -> factors.contains(factor)))
-                .filter(ExpressionProperties::isMovable)
+                .filter(ExpressionProperties::isUnguarded)
                 .collect(ImmutableSet.toImmutableSet());
         Set<Expression> leading = common.stream()
                 .filter(factor -> !CallProperties.canFail(factor)

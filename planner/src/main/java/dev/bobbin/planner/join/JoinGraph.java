@@ -6,6 +6,8 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.planner.cost.Estimator;
+import dev.bobbin.planner.cost.NodeEstimate;
 import dev.bobbin.planner.logical.Assignment;
 import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.Columns;
@@ -52,6 +54,8 @@ final class JoinGraph {
     /** The columns that a condition outside the equivalence classes reads, and the vertices that it joins. */
     private record Condition(BitSet ids, BitSet vertices) {}
 
+    private static final int MAX_ROWS_PER_GUARD_KEY = 10;
+
     private final List<Vertex> vertices = new ArrayList<>();
     private final Map<Integer, Integer> vertexByColumnId = new HashMap<>();
     private final Map<ColumnReference, Expression> definitions = new LinkedHashMap<>();
@@ -66,7 +70,10 @@ final class JoinGraph {
     /** The expressions with a TRY of the nodes that were added so far. */
     private final List<Expression> tryExpressions = new ArrayList<>();
 
-    JoinGraph(LogicalNode root) {
+    private final Estimator estimator;
+
+    JoinGraph(LogicalNode root, Estimator estimator) {
+        this.estimator = estimator;
         addNode(root);
         conjuncts.stream().filter(this::canReorder).forEach(this::addMovable);
         conjuncts.stream().filter(conjunct -> !canReorder(conjunct)).forEach(this::addImmovable);
@@ -92,7 +99,7 @@ final class JoinGraph {
                 filter.conjuncts().stream().allMatch(CallProperties::isDeterministic) && isJoinTree(filter.input());
             case ComputeNode compute ->
                 !(compute.input() instanceof ComputeNode)
-                        && compute.getExpressions().stream().allMatch(ExpressionProperties::isMovable)
+                        && compute.getExpressions().stream().allMatch(ExpressionProperties::isUnguarded)
                         && !readsComputedColumn(Columns.getIds(compute.getExpressions()), compute.input())
                         && isJoinTree(compute.input());
             default -> false;
@@ -229,7 +236,7 @@ final class JoinGraph {
             required.set(firstVertex);
         }
         // A condition that needs a guard must see only the rows that it saw before.
-        if (!attachment.getExpressions().stream().allMatch(JoinGraph::isUnguarded)) {
+        if (!attachment.getExpressions().stream().allMatch(ExpressionProperties::isUnguarded)) {
             required.set(firstVertex, vertices.size());
         }
         addVertex(
@@ -251,11 +258,8 @@ final class JoinGraph {
     /** Deferring a condition between vertices can make their join quadratic, so that is done only if it needs a guard. */
     private boolean canReorder(Expression conjunct) {
         return ExpressionProperties.isMovable(conjunct)
-                || (isUnguarded(conjunct) && findVertices(List.of(conjunct)).cardinality() > 1);
-    }
-
-    private static boolean isUnguarded(Expression expression) {
-        return CallProperties.isDeterministic(expression) && !CallProperties.needsGuard(expression);
+                || (ExpressionProperties.isUnguarded(conjunct)
+                        && findVertices(List.of(conjunct)).cardinality() > 1);
     }
 
     private void addMovable(Expression conjunct) {
@@ -290,7 +294,7 @@ final class JoinGraph {
 
     /**
      * A conjunct that can fail is evaluated last, unless it is the only key between its vertices. Such a key waits for the joins
-     * that can drop rows of the side on which it can fail.
+     * that can drop rows of the side on which it can fail, unless they would multiply those rows.
      */
     private void addImmovable(Expression conjunct) {
         Edge edge = createEdge(conjunct);
@@ -309,22 +313,29 @@ final class JoinGraph {
         }
     }
 
-    /** Returns {@code start} and the vertices that the keys and attachments so far can join to it, one at a time. */
+    /** Returns {@code start} and the vertices that the keys and attachments so far can join to it, one at a time and without multiplying its rows. */
     private BitSet findJoinableVertices(BitSet start) {
         BitSet joined = (BitSet) start.clone();
         int previousCount = 0;
         while (joined.cardinality() > previousCount) {
             ThreadControl.yieldIfNeeded();
             previousCount = joined.cardinality();
-            classes.stream()
-                    .map(EquivalenceClass::vertices)
-                    .filter(joined::intersects)
-                    .forEach(joined::or);
+            for (EquivalenceClass equivalence : classes) {
+                if (equivalence.vertices().intersects(joined)) {
+                    equivalence.columns().stream()
+                            .filter(column -> hasFewRowsPerKey(getVertexIndex(column), column))
+                            .forEach(column -> joined.set(getVertexIndex(column)));
+                }
+            }
             for (Edge edge : edges) {
                 BitSet missing = Columns.subtract(edge.vertices(), joined);
                 if (missing.cardinality() == 1
                         && edge.sides().contains(missing)
-                        && vertices.get(missing.nextSetBit(0)).attachment() == null) {
+                        && vertices.get(missing.nextSetBit(0)).attachment() == null
+                        && hasFewRowsPerKey(
+                                missing.nextSetBit(0),
+                                Expressions.getChildren(edge.conjunct())
+                                        .get(edge.sides().indexOf(missing)))) {
                     joined.or(missing);
                 }
             }
@@ -332,12 +343,19 @@ final class JoinGraph {
                 Vertex vertex = vertices.get(index);
                 if (joined.get(index)) {
                     joined.or(vertex.required());
-                } else if (vertex.attachment() != null && Columns.containsAll(joined, vertex.required())) {
+                } else if (vertex.attachment() != null
+                        && vertex.attachment().kind() != JoinKind.LEFT
+                        && Columns.containsAll(joined, vertex.required())) {
                     joined.set(index);
                 }
             }
         }
         return joined;
+    }
+
+    private boolean hasFewRowsPerKey(int vertex, Expression key) {
+        NodeEstimate rows = estimator.estimate(vertices.get(vertex).node());
+        return rows.getRowCount() <= MAX_ROWS_PER_GUARD_KEY * rows.countDistinct(List.of(key));
     }
 
     private Edge createEdge(Expression conjunct) {

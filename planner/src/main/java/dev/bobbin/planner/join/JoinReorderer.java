@@ -22,7 +22,7 @@ public final class JoinReorderer {
             BitSet inputRequired = Columns.union(required, Columns.getIds(node.getExpressions()));
             return node.rewriteInputs(input -> reorder(input, inputRequired));
         }
-        JoinGraph graph = new JoinGraph(node);
+        JoinGraph graph = new JoinGraph(node, estimator);
 
         BitSet payloadIds = Columns.union(required, graph.getFinalIds());
         JoinBuilder builder = new JoinBuilder(graph, estimator, payloadIds);

@@ -55,6 +55,11 @@ public final class ExpressionProperties {
                 && !CallProperties.canFailExplicitly(conjunct);
     }
 
+    /** Like {@link #isMovable}, for a rewrite without which a join can be quadratic. Only an expression that needs a guard prevents it. */
+    public static boolean isUnguarded(Expression expression) {
+        return CallProperties.isDeterministic(expression) && !CallProperties.needsGuard(expression);
+    }
+
     /** Returns whether {@code expression} has one result for all inputs that GROUP BY treats as equal, such as 0 and -0. */
     public static boolean isConstantInGroup(Expression expression) {
         if (expression instanceof ColumnReference column) {

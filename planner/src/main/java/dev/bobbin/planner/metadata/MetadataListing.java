@@ -6,6 +6,7 @@ import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.View;
 import dev.bobbin.connectors.scan.Predicates;
+import dev.bobbin.connectors.storage.IrregularFileException;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.error.Failure;
@@ -18,6 +19,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemLoopException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -137,7 +139,10 @@ final class MetadataListing {
     /** Returns false for a failure of the storage, the catalog or this node, which says nothing about the table. */
     private static boolean isDefectOfTable(BobbinException exception) {
         Failure failure = exception.getFailure();
-        return Throwables.getCausalChain(exception).stream().anyMatch(AccessDeniedException.class::isInstance)
+        return Throwables.getCausalChain(exception).stream()
+                        .anyMatch(cause -> cause instanceof AccessDeniedException
+                                || cause instanceof FileSystemLoopException
+                                || cause instanceof IrregularFileException)
                 || !(failure.retryable()
                         || failure.type() == ErrorType.INSUFFICIENT_RESOURCES
                         || failure.hasCode(ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE));

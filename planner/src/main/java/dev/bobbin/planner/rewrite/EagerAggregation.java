@@ -99,7 +99,7 @@ public final class EagerAggregation {
 
     private LogicalNode rewrite() {
         List<Candidate> candidates = new ArrayList<>();
-        if (compute.getExpressions().stream().allMatch(ExpressionProperties::isMovable)) {
+        if (compute.getExpressions().stream().allMatch(ExpressionProperties::isUnguarded)) {
             addCandidates(compute.input(), List.of(), candidates);
         }
         return candidates.stream()

@@ -7,7 +7,9 @@ import dev.bobbin.connectors.Catalog;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.ScanRequest;
 import dev.bobbin.connectors.Table;
+import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.connectors.registry.Catalogs;
+import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.VarcharType;
@@ -19,12 +21,16 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.planner.logical.Calls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -41,6 +47,21 @@ class MetadataListingTest {
     void damagedTableIsSkipped() {
         assertThat(createListing(ConnectorErrorCode.FILE_CORRUPT).listColumns(Stream.of("lake")))
                 .isEmpty();
+    }
+
+    @Test
+    void tableWithABrokenLinkIsSkipped(@TempDir Path directory) throws IOException {
+        Files.writeString(Files.createDirectories(directory.resolve("s/good")).resolve("0.csv"), "a\n1\n");
+        Files.createSymbolicLink(
+                Files.createDirectories(directory.resolve("s/broken")).resolve("0.csv"), directory.resolve("absent"));
+        Catalogs catalogs = CatalogLoader.load(
+                Configuration.of(Map.of("catalog.lake.type", "files", "catalog.lake.location", directory.toString())));
+        Metadata metadata = new Metadata(catalogs, AccessRules.ALLOW_ALL, Session.of("user", null, null, 0));
+
+        assertThat(new MetadataListing(metadata, "lake", Expression.TRUE).listColumns(Stream.of("lake")))
+                .map(column -> column.table().table())
+                .contains("good")
+                .doesNotContain("broken");
     }
 
     @Test

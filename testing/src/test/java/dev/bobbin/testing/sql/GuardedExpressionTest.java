@@ -135,6 +135,17 @@ class GuardedExpressionTest {
     }
 
     @Test
+    void failingJoinKeyDoesNotWaitForAManyToManyJoin() {
+        String plan = ENGINE.execute(
+                        "EXPLAIN SELECT max(c.id) FROM refs a JOIN orders o ON o.id = CAST(a.text AS integer) JOIN refs c ON c.kind = a.kind")
+                .rows()
+                .getFirst()
+                .toString();
+
+        assertThat(plan).containsPattern("Join INNER on kind.*Join INNER");
+    }
+
+    @Test
     void failingConditionFailsForARowThatNothingDrops() {
         assertThat(ENGINE.execute(
                                 "SELECT count(*) FROM refs r JOIN kinds k ON k.kind = r.kind JOIN orders o ON o.id = CAST(r.text AS integer)")
