@@ -34,6 +34,12 @@ final class SimulatedCoordinator extends SimulatedProcess {
     boolean steppedDown;
     long clockSkewMillis;
 
+    /** Whether its log syncs never return. As a leader it then commits nothing, but still sends heartbeats. */
+    boolean isDiskStalled;
+
+    /** Whether its own connections to the spool nodes fail, while theirs to it work. */
+    boolean isSpoolUnreachable;
+
     /** If positive, the clock throws at this read among those made on behalf of a query. */
     int clockReadsUntilException;
 
@@ -77,6 +83,11 @@ final class SimulatedCoordinator extends SimulatedProcess {
     void crash(boolean closeConnections) {
         electedTerm = -1;
         super.crash(closeConnections);
+    }
+
+    @Override
+    boolean canReach(SimulatedProcess other) {
+        return super.canReach(other) && !(isSpoolUnreachable && other instanceof SimulatedSpoolNode);
     }
 
     void takeSnapshot() {

@@ -73,7 +73,7 @@ final class SimulatedLog {
     }
 
     private void commitIfPossible() {
-        if (uncommittedEntry != null && hasWorkingLeader()) {
+        if (uncommittedEntry != null && hasWorkingLeader() && !leader.isDiskStalled) {
             commit();
             leader.catchUp();
         }

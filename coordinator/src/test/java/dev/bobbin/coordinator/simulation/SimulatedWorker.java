@@ -126,6 +126,12 @@ final class SimulatedWorker extends SimulatedProcess {
         return stages.isEmpty() && attempts.isEmpty() && results.isEmpty();
     }
 
+    /** Fails the attempt as the heap guard does. */
+    void evictAttempt(AttemptId attemptId) {
+        attempts.remove(attemptId);
+        report(new AttemptFailed(attemptId, OUT_OF_MEMORY, null, createStatistics(0)));
+    }
+
     List<AttemptId> getStartedAttemptIds() {
         return listProgress().stream()
                 .filter(AttemptProgress::started)

@@ -1,0 +1,105 @@
+package dev.bobbin.testing.gateway;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.net.LoopbackPorts;
+import dev.bobbin.gateway.store.EmbeddedStore;
+import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.testing.process.ChildProcess;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The known issues of gateways behind the shipped HAProxy configuration. */
+@EnabledIfSystemProperty(named = ChildProcess.PYTHON_PROPERTY, matches = ".+")
+class KnownProxyIssuesIT {
+    private final int proxyPort = LoopbackPorts.allocatePort();
+    private final RawClient client = new RawClient(URI.create("http://127.0.0.1:" + proxyPort));
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    @ExpectedFailure("isolated-gateway-fails-queries")
+    void gatewayThatReachesNoCoordinatorFailsNoQuery() throws Exception {
+        try (ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of())) {
+            deployment.properties.put(
+                    "gateway.store.url", EmbeddedStore.prepare(directory.resolve("store"), Configuration.of(Map.of())));
+            RawClient connected = deployment.startReadyGateway("connected");
+            JsonNode registration = connected.post("pages 1");
+            deployment.properties.put("gateway.clusters", "c1=http://127.0.0.1:" + LoopbackPorts.allocatePort());
+            deployment.properties.put("gateway.failover-timeout", "1s");
+            RawClient isolated = deployment.startGateway("isolated");
+            try (ChildProcess _ =
+                    startProxy(connected.server().getPort(), isolated.server().getPort())) {
+                // The failover timeout and several of HAProxy's checks pass.
+                Thread.sleep(Duration.ofSeconds(2));
+                for (int pollCount = 0; pollCount < 100; pollCount++) {
+                    assertThat(client.poll(registration).get("error")).isNull();
+                }
+            }
+        }
+    }
+
+    /** Every client repeats a request after status 502, but not after a short body. */
+    @Test
+    @ExpectedFailure("cut-large-page-fails-client")
+    void cutPageWithALargeRowBecomesStatus502() throws IOException {
+        HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        gateway.createContext("/health", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, -1);
+            }
+        });
+        gateway.createContext("/page", exchange -> {
+            exchange.sendResponseHeaders(
+                    200, Long.parseLong(exchange.getRequestURI().getQuery()));
+            exchange.getResponseBody().write(new byte[100_000]);
+            exchange.getResponseBody().flush();
+            throw new IOException("The gateway stops in the middle of its response");
+        });
+        gateway.start();
+        int port = gateway.getAddress().getPort();
+        try (ChildProcess _ = startProxy(port, port)) {
+            checkState(client.getStatus("GET", "/page?1000000") == 502, "A page of 1 MB is not protected");
+            // HAProxy also answers 502 if it notices the closed connection before it forwards the headers.
+            for (int requestCount = 0; requestCount < 20; requestCount++) {
+                assertThatCode(() -> assertThat(client.getStatus("GET", "/page?3000000"))
+                                .isEqualTo(502))
+                        .doesNotThrowAnyException();
+            }
+        } finally {
+            gateway.stop(0);
+        }
+    }
+
+    private ChildProcess startProxy(int firstPort, int secondPort) throws IOException {
+        ChildProcess proxy = new ChildProcess(
+                directory,
+                Map.of(
+                        "BOBBIN_BIND", "127.0.0.1:" + proxyPort,
+                        "BOBBIN_GATEWAY_1", "127.0.0.1:" + firstPort,
+                        "BOBBIN_GATEWAY_2", "127.0.0.1:" + secondPort),
+                List.of(
+                        "/usr/sbin/haproxy",
+                        "-db",
+                        "-f",
+                        Path.of("../deploy/haproxy.cfg").toAbsolutePath().toString()));
+        Await.until(() -> catchThrowable(() -> client.getStatus("GET", "/health/live")) == null);
+        return proxy;
+    }
+}
