@@ -37,7 +37,7 @@ public final class StatementParser {
             sourceText.attach(parser);
         });
         try {
-            Statement statement = sqlParser.createStatement(sql);
+            Statement statement = createStatement(sqlParser, sql);
             checkDepth(statement, 0);
             return sourceText.addSourceText(statement);
         } catch (ParsingException e) {
@@ -48,6 +48,15 @@ public final class StatementParser {
                             : StandardErrorCode.SYNTAX_ERROR,
                     e.getErrorMessage());
             throw new BobbinException(SemanticErrors.addLocation(failure, e.getLineNumber(), e.getColumnNumber()), e);
+        }
+    }
+
+    /** The grammar accepts some text that the constructors of the syntax tree refuse, such as {@code grouping()}. */
+    private static Statement createStatement(SqlParser sqlParser, String sql) {
+        try {
+            return sqlParser.createStatement(sql);
+        } catch (IllegalArgumentException e) {
+            throw new BobbinException(StandardErrorCode.SYNTAX_ERROR, String.valueOf(e.getMessage()), e);
         }
     }
 
