@@ -227,11 +227,13 @@ final class OperatorTree {
         if (splits.isEmpty()) {
             return Sources.empty();
         }
-        return Sources.defer(() -> ScanOperator.open(
+        ScanCounter counter = new ScanCounter(splits, task.getEnvironment());
+        return Sources.defer(() -> counter.wrapScan(ScanOperator.open(
                 scan, splits, filters.stream().map(this::resolveFilter).toList(), task, rowCount -> {
+                    counter.addRows(rowCount);
                     scannedRowListener.accept(rowCount);
                     task.yieldIfNeeded();
-                }));
+                })));
     }
 
     private BatchSource openRuntimeFilter(RuntimeFilter filter, int nodeIndex, Demand demand) {

@@ -9,7 +9,6 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.statistics.OperatorStatistics;
 import dev.bobbin.core.thread.ThreadControl;
-import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.client.ObjectUnavailableException;
@@ -53,7 +52,8 @@ final class Attempt {
     private long sampledAllocationBytes;
     private long recentAllocationBytes;
 
-    private List<Split> splits = List.of();
+    private long scannedRowCount;
+    private long scannedBytes;
     private List<OperatorStatistics> operators = List.of();
 
     private record Start(Thread thread, long wallNanos, long cpuNanos, long allocatedBytes) {}
@@ -94,6 +94,11 @@ final class Attempt {
 
     void setProgress(double fraction) {
         progress = fraction;
+    }
+
+    void recordScannedInput(long rowCount, long sizeBytes) {
+        scannedRowCount += rowCount;
+        scannedBytes += sizeBytes;
     }
 
     AttemptProgress getProgress() {
@@ -233,7 +238,6 @@ final class Attempt {
             context.faultInjector().awaitRelease(this);
         }
         TaskInputs inputs = RecordCodec.decode(command.taskInputs(), TaskInputs.class);
-        splits = inputs.splits().values().stream().flatMap(List::stream).toList();
         try (AttemptEnvironment environment = new AttemptEnvironment(context, this, inputs, faults, onSlotIdle);
                 SpoolBlockSink sink = new SpoolBlockSink(writer, environment)) {
             TaskRunner.Result result = new ThreadControl(environment::yieldIfNeeded, environment::checkArraySize)
@@ -278,8 +282,8 @@ final class Attempt {
         return new AttemptStatistics(
                 times.elapsedMillis(),
                 times.cpuMillis(),
-                (long) (progress * splits.stream().mapToLong(Split::rowCount).sum()),
-                (long) (progress * splits.stream().mapToLong(Split::sizeBytes).sum()),
+                scannedRowCount,
+                scannedBytes,
                 operators.stream()
                         .mapToLong(OperatorStatistics::peakMemoryBytes)
                         .sum(),

@@ -111,6 +111,11 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
         }
     }
 
+    @Override
+    public void recordScannedInput(long rowCount, long sizeBytes) {
+        attempt.recordScannedInput(rowCount, sizeBytes);
+    }
+
     static BobbinException createInjectedFailure(AttemptId attemptId, String phase) {
         return new BobbinException(
                 WorkerErrorCode.INJECTED_TASK_FAILURE,

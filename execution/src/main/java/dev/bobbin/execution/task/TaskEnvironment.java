@@ -42,6 +42,9 @@ public interface TaskEnvironment {
     /** Reports the fraction of the task's input that has been read. */
     void reportProgress(double fraction);
 
+    /** Adds to the task's statistics what a scan has read from a table, before filters. */
+    default void recordScannedInput(long rowCount, long sizeBytes) {}
+
     /** Waits for {@code future} without holding the CPU, and throws if the attempt is cancelled meanwhile. */
     <T> T await(CompletableFuture<T> future);
 }

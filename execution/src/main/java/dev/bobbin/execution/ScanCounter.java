@@ -1,0 +1,56 @@
+package dev.bobbin.execution;
+
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.execution.task.TaskEnvironment;
+import dev.bobbin.plan.stage.Split;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the input of one scan. The row count is exact. The byte count is the read size of the splits once the scan has
+ * ended, and until then the share of it that corresponds to the row count.
+ */
+final class ScanCounter {
+    private final TaskEnvironment environment;
+    private final long totalBytes;
+    private final long estimatedRowCount;
+    private long scannedRowCount;
+    private long reportedBytes;
+
+    ScanCounter(List<Split> splits, TaskEnvironment environment) {
+        this.environment = environment;
+        totalBytes = splits.stream().mapToLong(Split::readSizeBytes).sum();
+        estimatedRowCount =
+                Math.max(1, splits.stream().mapToLong(Split::rowCount).sum());
+    }
+
+    void addRows(int rowCount) {
+        scannedRowCount += rowCount;
+        reportInput(rowCount, (long) (totalBytes * Math.min(1, (double) scannedRowCount / estimatedRowCount)));
+    }
+
+    /** Returns a source with the batches of {@code scan} that reports the remaining bytes at its end. */
+    BatchSource wrapScan(BatchSource scan) {
+        return new BatchSource() {
+            @Override
+            public @Nullable Batch next() {
+                Batch batch = scan.next();
+                if (batch == null && scannedRowCount > 0) {
+                    reportInput(0, totalBytes);
+                }
+                return batch;
+            }
+
+            @Override
+            public void close() {
+                scan.close();
+            }
+        };
+    }
+
+    private void reportInput(int addedRowCount, long scannedBytes) {
+        environment.recordScannedInput(addedRowCount, scannedBytes - reportedBytes);
+        reportedBytes = scannedBytes;
+    }
+}
