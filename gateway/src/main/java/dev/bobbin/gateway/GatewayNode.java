@@ -85,7 +85,7 @@ public final class GatewayNode implements AutoCloseable {
                 configuration.get(GatewayConfig.HISTORY_RETENTION));
         components.register(history::close);
         Dispatcher dispatcher = new Dispatcher(clusters, settings, historyBuffer, registry);
-        QueryQueue queue = new QueryQueue(configuration, new QueueStore(database), dispatcher, clusters, historyBuffer);
+        QueryQueue queue = new QueryQueue(configuration, new QueueStore(database), dispatcher, clusters);
         components.register(queue::close);
         components.register(new GatewayMetrics(registry, clusters, settings, queue, historyBuffer)::close);
 

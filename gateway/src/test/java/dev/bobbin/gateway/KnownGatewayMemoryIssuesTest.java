@@ -70,8 +70,7 @@ class KnownGatewayMemoryIssuesTest {
                 SettingsLoader settings = new SettingsLoader(configuration, new SettingsStore(database), clusters)) {
             settings.start();
             Dispatcher dispatcher = new Dispatcher(clusters, settings, history, new SimpleMeterRegistry());
-            try (QueryQueue queue =
-                    new QueryQueue(configuration, new QueueStore(database), dispatcher, clusters, history)) {
+            try (QueryQueue queue = new QueryQueue(configuration, new QueueStore(database), dispatcher, clusters)) {
                 // The dispatch pass can load its own copy of a statement before enqueue tracks it, so one is too few.
                 List<WeakReference<String>> texts = Stream.generate(() -> enqueueLargeStatement(queue))
                         .limit(20)

@@ -17,6 +17,7 @@ import dev.bobbin.gateway.routing.RoutingRules;
 import dev.bobbin.gateway.routing.Settings;
 import dev.bobbin.gateway.routing.SettingsStore;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.store.StoredJson;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.io.IOException;
@@ -72,7 +73,7 @@ class ReleasedFilesTest {
         try (Database database = openDatabase()) {
             assertReleasedSettings(new SettingsStore(database).load());
             assertThat(new HistoryStore(database)
-                            .search(new HistoryFilter(null, null, null, null, null, Long.MAX_VALUE, "", 10)))
+                            .search(new HistoryFilter(null, null, null, null, null, null, Long.MAX_VALUE, "", 10)))
                     .extracting(QuerySummary::sql)
                     .containsExactly(
                             "SELECT 'canceled'",
@@ -81,7 +82,7 @@ class ReleasedFilesTest {
                             "SELECT count(*) AS \"ZÜRICH\"\n  FROM tpch.tiny.nation");
             assertThat(new HistoryStore(database)
                             .search(new HistoryFilter(
-                                    null, null, null, null, " zürich\" From ", Long.MAX_VALUE, "", 10)))
+                                    null, null, null, null, null, " zürich\" From ", Long.MAX_VALUE, "", 10)))
                     .hasSize(1);
             QueueStore queue = new QueueStore(database);
             List<ClientStatement> waiting = queue.listWaiting().stream()
@@ -112,6 +113,21 @@ class ReleasedFilesTest {
     void migratesStoreOfSeveralLocalGateways() throws IOException {
         unpackStore("shared");
         Files.copy(GOLDEN_DIRECTORY.resolve("shared", "password"), directory.resolve("password"));
+        assertStoreIsComplete();
+    }
+
+    @Test
+    void movesAStoreAndNeverReplacesOne(@TempDir Path otherDirectory) throws IOException {
+        Configuration configuration = Configuration.of(Map.of());
+        unpackStore("embedded");
+        EmbeddedStore.moveStore(directory, otherDirectory, configuration);
+        assertThat(EmbeddedStore.containsStore(directory)).isFalse();
+        EmbeddedStore.moveStore(otherDirectory, directory, configuration);
+        assertStoreIsComplete();
+
+        EmbeddedStore.prepare(otherDirectory, configuration);
+        EmbeddedStore.moveStore(otherDirectory, directory, configuration);
+        assertThat(EmbeddedStore.containsStore(otherDirectory)).isTrue();
         assertStoreIsComplete();
     }
 

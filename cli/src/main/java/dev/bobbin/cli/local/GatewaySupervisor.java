@@ -9,7 +9,6 @@ import dev.bobbin.cli.support.CommandException;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.gateway.config.GatewayConfig;
-import dev.bobbin.gateway.store.EmbeddedStore;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.lang.foreign.FunctionDescriptor;
@@ -59,12 +58,7 @@ public final class GatewaySupervisor implements Callable<Integer> {
             bindSocket(socket, configuration);
             replaceStandardInput(socket);
             Map<String, String> addedProperties = new HashMap<>(Map.of(GatewayConfig.INHERIT_SOCKET.name(), "true"));
-            if (gateways.size() > 1
-                    && configuration.find(GatewayConfig.STORE_URL).isEmpty()) {
-                addedProperties.put(
-                        GatewayConfig.STORE_URL.name(),
-                        EmbeddedStore.prepare(deployment.getDirectory().getGatewayStoreDirectory(), configuration));
-            }
+            addedProperties.putAll(LocalGatewayStore.prepareStore(deployment));
             Runtime.getRuntime().addShutdownHook(new Thread(this::stopGateways, "stop-gateways"));
             for (LocalNode gateway : gateways) {
                 Map<String, String> properties =

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param result set if and only if the state is FINISHED
  * @param failure set if and only if the state is FAILED
  * @param resultUnread whether the state is FINISHED and a client may still need the result, so that a drain waits for it
+ * @param millisSinceStart the time from the logged first poll to the logged end, or to now; 0 if it was never polled
  */
 public record QueryStatus(
         QueryId queryId,
@@ -25,4 +26,5 @@ public record QueryStatus(
         QueryStatistics statistics,
         @Nullable QueryResult result,
         @Nullable Failure failure,
-        boolean resultUnread) {}
+        boolean resultUnread,
+        long millisSinceStart) {}

@@ -46,6 +46,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class StatementEndpoints {
     private static final int FILES_KEPT_WARNING_CODE = 0x7000_0000;
     private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(1);
+    /** Covers the time between the timestamp of a failure's log entry and its visibility. */
+    private static final Duration FAILURE_COMMIT_TIME = Duration.ofMillis(250);
+
     private static final int SLUG_LENGTH = 32;
 
     private static final List<Column> SUBMISSION_COLUMNS = List.of(new Column("query_id", VarcharType.VARCHAR));
@@ -152,13 +155,15 @@ final class StatementEndpoints {
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 
-    /** The start is in the log before the ID is sent. A statement that fails within {@code MAX_POLL_WAIT} gives its error instead. */
+    /**
+     * The start is in the log before the ID is sent. A statement that fails within {@code MAX_POLL_WAIT} of it gives its error
+     * instead. Only logged times decide that, so that every fetch of the token has the same result.
+     */
     private HttpReply answerSubmission(HttpCall call, QueryId queryId) throws InterruptedException {
         boolean last = getToken(call) == SubmissionTokens.END;
-        QueryStatus status =
-                ServiceCalls.await(last ? service.getStatus(queryId) : service.start(queryId, MAX_POLL_WAIT));
+        QueryStatus status = last ? ServiceCalls.await(service.getStatus(queryId)) : awaitSubmission(queryId);
         StatementResponse response = createResponse(call, status, last ? QueryState.FINISHED.name() : "FINISHING");
-        if (!last && status.failure() != null) {
+        if (!last && status.failure() != null && status.millisSinceStart() < MAX_POLL_WAIT.toMillis()) {
             return response.fail(status.failure());
         }
         response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, isParametric(call, status)));
@@ -168,6 +173,16 @@ final class StatementEndpoints {
         }
         response.setRows(Json.MAPPER.writeValueAsBytes(List.of(List.of(queryId))));
         return response.continueAt(getPageUri(call, status, SubmissionTokens.END));
+    }
+
+    private QueryStatus awaitSubmission(QueryId queryId) throws InterruptedException {
+        Duration maxWait = MAX_POLL_WAIT.plus(FAILURE_COMMIT_TIME);
+        QueryStatus status = ServiceCalls.await(service.start(queryId, maxWait));
+        Duration remaining = maxWait.minusMillis(status.millisSinceStart());
+        // A new leader answers its first poll of a query at once.
+        return status.failure() == null && status.result() == null && remaining.isPositive()
+                ? ServiceCalls.await(service.start(queryId, remaining))
+                : status;
     }
 
     private HttpReply createPollReply(HttpCall call, QueryStatus status) throws InterruptedException {

@@ -18,7 +18,7 @@ public record AttemptSummary(
         long outputRowCount,
         long outputBytes,
         @Nullable Failure failure) {
-    AttemptSummary withState(AttemptState newState) {
+    public AttemptSummary withState(AttemptState newState) {
         return new AttemptSummary(
                 attemptId,
                 workerId,

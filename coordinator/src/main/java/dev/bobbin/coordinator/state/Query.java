@@ -146,6 +146,11 @@ public final class Query {
                 && SessionProperties.getValue(session, SessionProperties.DETACHED);
     }
 
+    /** Returns the logged time of the first poll, or 0 before it. */
+    public long getStartedEpochMillis() {
+        return startedEpochMillis;
+    }
+
     public boolean hasStarted() {
         return startedEpochMillis != 0;
     }

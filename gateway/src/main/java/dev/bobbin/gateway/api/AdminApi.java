@@ -15,6 +15,7 @@ import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpStatus;
@@ -66,8 +67,10 @@ public final class AdminApi {
             throw createConfiguredClusterError(id);
         }
         settings.reload();
-        return saveCluster(validateInput(() ->
-                change.applyTo(id, clusters.find(id).map(Cluster::getDefinition).orElse(null))));
+        return saveCluster(
+                validateInput(() -> change.applyTo(
+                        id, clusters.find(id).map(Cluster::getDefinition).orElse(null))),
+                change.coordinators() != null);
     }
 
     private HttpReply setDraining(HttpCall call, boolean draining) {
@@ -76,11 +79,14 @@ public final class AdminApi {
         return saveCluster(
                 current.isDraining() == draining
                         ? current
-                        : current.withDrainStart(draining ? System.currentTimeMillis() : 0));
+                        : current.withDrainStart(draining ? System.currentTimeMillis() : 0),
+                false);
     }
 
-    private HttpReply saveCluster(ClusterDefinition definition) {
-        store.saveCluster(definition);
+    private HttpReply saveCluster(ClusterDefinition definition, boolean hasNewAddresses) {
+        // A cluster that this gateway keeps only until its restart must not gain stored addresses either.
+        boolean storesAddresses = hasNewAddresses || settings.hasStoredAddresses(definition.id());
+        store.saveCluster(storesAddresses ? definition : definition.withCoordinators(List.of()));
         settings.reload();
         return HttpReply.ofJson(ClusterView.of(getCluster(definition.id()), true));
     }

@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.api;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.bobbin.gateway.cluster.ClusterDefinition;
@@ -17,9 +18,11 @@ public record ClusterChange(
                 ? current
                 : new ClusterDefinition(
                         id, requireNonNullElse(coordinators, List.of()), ClusterDefinition.DEFAULT_GROUP, 0, 0);
+        List<URI> newCoordinators = requireNonNullElse(coordinators, base.coordinators());
+        checkArgument(!newCoordinators.isEmpty(), "Cluster %s has no coordinators", id);
         return new ClusterDefinition(
                 id,
-                requireNonNullElse(coordinators, base.coordinators()),
+                newCoordinators,
                 requireNonNullElse(routingGroup, base.routingGroup()),
                 requireNonNullElse(maxLiveQueries, base.maxLiveQueries()),
                 base.drainStartEpochMillis());

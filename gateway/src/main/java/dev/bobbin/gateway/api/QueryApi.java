@@ -56,16 +56,34 @@ public final class QueryApi {
         if (user.isPresent() && !user.get().equalsIgnoreCase(principal.user())) {
             principal.requireAdmin();
         }
+        String state = call.findQueryParameter("state").map(Ascii::toUpperCase).orElse(null);
+        Boolean canceled = null;
+        if ("CANCELED".equals(state)) {
+            state = "FAILED";
+            canceled = true;
+        } else if (call.findQueryParameter("excludeCanceled").equals(Optional.of("true"))) {
+            canceled = false;
+        }
         HistoryFilter filter = new HistoryFilter(
                 principal.admin() ? null : principal.user(),
                 user.orElse(null),
                 call.findQueryParameter("cluster").map(SearchText::normalize).orElse(null),
-                call.findQueryParameter("state").map(Ascii::toUpperCase).orElse(null),
-                call.findQueryParameter("text").orElse(null),
+                state,
+                canceled,
+                call.findQueryParameter("text").map(this::resolveGatewayId).orElse(null),
                 call.getLongQueryParameter("before", Long.MAX_VALUE),
                 call.findQueryParameter("beforeId").orElse(""),
                 (int) Math.min(MAX_LIMIT, call.getLongQueryParameter("limit", DEFAULT_LIMIT)));
         return HttpReply.ofJson(history.search(filter, queue.listWaiting()));
+    }
+
+    /** Returns the present ID of the query that had the ID {@code text} in the gateway's queue, or else {@code text}. */
+    private String resolveGatewayId(String text) {
+        return Optional.of(SearchText.normalize(text))
+                .filter(QueryId::isValid)
+                .flatMap(id -> findClusterQueryId(new QueryId(id)))
+                .map(QueryId::value)
+                .orElse(text);
     }
 
     /** Returns the cluster's report, or else what the gateway knows: the saved report, or the last summary. */

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -31,6 +33,11 @@ public final class Cluster implements AutoCloseable {
     /** Time for every gateway to read a drain from the store and to finish the registrations that it had begun. */
     private static final Duration DRAIN_PROPAGATION_TIME = Duration.ofSeconds(3);
 
+    /** Time to find the leader of a running cluster. After it, a cluster that was never listed counts as having no queries. */
+    private static final Duration LEADER_DISCOVERY_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration FIRST_LISTING_TIMEOUT = Duration.ofSeconds(3);
+
     /** Whether a cluster takes new queries. */
     public enum State {
         ACTIVE,
@@ -44,6 +51,8 @@ public final class Cluster implements AutoCloseable {
     private final Consumer<QuerySummary> stateListener;
     private final BooleanSupplier definitionCurrent;
     private final PeriodicTask lister;
+    private final CountDownLatch firstListing = new CountDownLatch(1);
+    private final Deadline discoveryDeadline = Deadline.after(LEADER_DISCOVERY_TIMEOUT);
     private volatile ClusterDefinition definition;
     private volatile long listingRequestEpochMillis;
     /** The queries of the latest listing that are live or have an unread result. */
@@ -109,6 +118,25 @@ public final class Cluster implements AutoCloseable {
         return System.currentTimeMillis() - listingRequestEpochMillis < MAX_LISTING_AGE.toMillis();
     }
 
+    public boolean hasListing() {
+        return firstListing.getCount() == 0;
+    }
+
+    /**
+     * Waits briefly for the first listing if the leader is known. Returns whether limits may rely on {@link #getLiveQueries}: the
+     * cluster has been listed, or it has no leader after {@code LEADER_DISCOVERY_TIMEOUT}.
+     */
+    public boolean awaitQueryCount() throws InterruptedException {
+        if (hasListing()) {
+            return true;
+        }
+        if (leader.findReport().isEmpty()) {
+            return discoveryDeadline.hasPassed();
+        }
+        lister.trigger();
+        return firstListing.await(FIRST_LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
     public State getState() {
         ClusterDefinition current = definition;
         if (!current.isDraining()) {
@@ -158,6 +186,7 @@ public final class Cluster implements AutoCloseable {
                         Stream.ofNullable(listing.unreadQueryIds()).flatMap(List::stream))
                 .toList();
         liveQueries.replaceAll(listing.queries(), requestNanoTime);
+        firstListing.countDown();
         listedStates = states;
         listedTerm = report.get().term();
         endedSinceEpochMillis = listing.epochMillis() - LISTING_OVERLAP.toMillis();

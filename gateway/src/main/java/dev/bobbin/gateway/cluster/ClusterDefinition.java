@@ -10,6 +10,7 @@ import java.util.Map;
 /**
  * An operator's description of a cluster.
  *
+ * @param coordinators empty in the stored definition of a cluster whose addresses are in {@code gateway.clusters}
  * @param maxLiveQueries new queries go elsewhere or wait in the gateway while the cluster has this many; 0 for no limit
  * @param drainStartEpochMillis when the cluster stopped taking new queries, or 0 if it takes them
  */
@@ -25,7 +26,6 @@ public record ClusterDefinition(
                 "Invalid cluster ID '%s': expected 1 to 32 lower-case letters and digits, other than '%s'",
                 id,
                 GATEWAY_ID);
-        checkArgument(!coordinators.isEmpty(), "Cluster %s has no coordinators", id);
         for (URI uri : coordinators) {
             checkArgument(
                     uri.toString().matches("https?://[^/?#@]+") && uri.getHost() != null,

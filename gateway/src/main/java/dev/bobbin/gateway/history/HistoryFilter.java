@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.history;
 
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.gateway.store.SearchText;
 import dev.bobbin.http.protocol.QuerySummary;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requiredOwner the exact user, for a caller who may see only their own queries
  * @param user the user, in any letter case
+ * @param canceled whether the error must be, or must not be, {@code USER_CANCELED}
  * @param text a substring of the SQL or the query ID; letter case and the amount of white space do not matter
  * @param beforeEpochMillis with {@code beforeQueryId}, the exclusive upper bound of the creation time and the ID, for paging
  */
@@ -17,6 +19,7 @@ public record HistoryFilter(
         @Nullable String user,
         @Nullable String clusterId,
         @Nullable String state,
+        @Nullable Boolean canceled,
         @Nullable String text,
         long beforeEpochMillis,
         String beforeQueryId,
@@ -31,6 +34,8 @@ public record HistoryFilter(
                 && (user == null || user.equalsIgnoreCase(query.user()))
                 && (clusterId == null || clusterId.equals(query.queryId().getClusterId()))
                 && (state == null || state.equals(query.state()))
+                && (canceled == null
+                        || canceled == StandardErrorCode.USER_CANCELED.name().equals(query.errorName()))
                 && (text == null
                         || queryId.contains(text)
                         || SearchText.normalize(query.sql()).contains(text))
@@ -45,6 +50,7 @@ public record HistoryFilter(
                 user,
                 clusterId,
                 state,
+                canceled,
                 text,
                 last.createdEpochMillis(),
                 last.queryId().value(),

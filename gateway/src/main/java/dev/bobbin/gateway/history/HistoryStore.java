@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.history;
 
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.store.Database;
@@ -7,6 +8,7 @@ import dev.bobbin.gateway.store.SearchText;
 import dev.bobbin.gateway.store.StoredJson;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -18,14 +20,43 @@ public final class HistoryStore {
     private static final Database.RowMapper<QuerySummary> SUMMARY_MAPPER =
             StoredJson.createRowMapper("query_history", QuerySummary.class);
 
-    /** No text of a user matches this, because JSON escapes the quotes inside a string. */
+    private static final String INSERT =
+            "INSERT INTO query_history VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING";
     private static final String UNKNOWN_OUTCOME_PATTERN =
-            "%\"errorName\":\"" + GatewayErrorCode.QUERY_OUTCOME_UNKNOWN.name() + "\"%";
+            createErrorPattern(GatewayErrorCode.QUERY_OUTCOME_UNKNOWN.name());
+    private static final String CANCELED_PATTERN = createErrorPattern(StandardErrorCode.USER_CANCELED.name());
 
     private final Database database;
 
     public HistoryStore(Database database) {
         this.database = database;
+    }
+
+    /** No text of a user matches the pattern, because JSON escapes the quotes inside a string. */
+    private static String createErrorPattern(String errorName) {
+        return "%\"errorName\":\"" + errorName + "\"%";
+    }
+
+    /** Returns the statement that adds the query unless it has a row. */
+    public static Database.Update createInsert(QuerySummary query) {
+        return new Database.Update(INSERT, Arrays.asList(createRow(query, StoredJson.encode(query))));
+    }
+
+    private static @Nullable Object[] createRow(QuerySummary query, String json) {
+        return new @Nullable Object[] {
+            query.queryId().value(),
+            query.queryId().getClusterId(),
+            query.user(),
+            SearchText.normalize(query.sql()),
+            query.createdEpochMillis(),
+            query.state(),
+            findEndMillis(query),
+            json
+        };
+    }
+
+    private static @Nullable Long findEndMillis(QuerySummary query) {
+        return query.hasEnded() ? query.createdEpochMillis() + query.elapsedMillis() : null;
     }
 
     public void save(List<QuerySummary> queries) {
@@ -34,27 +65,17 @@ public final class HistoryStore {
         for (QuerySummary query : queries) {
             String id = query.queryId().value();
             String json = StoredJson.encode(query);
-            Long endedMillis = query.hasEnded() ? query.createdEpochMillis() + query.elapsedMillis() : null;
-            inserts.add(new @Nullable Object[] {
-                id,
-                query.queryId().getClusterId(),
-                query.user(),
-                SearchText.normalize(query.sql()),
-                query.createdEpochMillis(),
-                query.state(),
-                endedMillis,
-                json
-            });
+            inserts.add(createRow(query, json));
             updates.add(new @Nullable Object[] {
                 query.createdEpochMillis(),
                 query.state(),
-                endedMillis,
+                findEndMillis(query),
                 json,
                 id,
                 Finality.of(query) == Finality.ENDED ? UNKNOWN_OUTCOME_PATTERN : ""
             });
         }
-        database.updateAll("INSERT INTO query_history VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING", inserts);
+        database.updateAll(INSERT, inserts);
         database.updateAll(
                 "UPDATE query_history SET created_millis = ?, state = ?, ended_millis = ?, summary_json = ? WHERE query_id = ? AND (ended_millis IS NULL OR summary_json LIKE ?)",
                 updates);
@@ -82,6 +103,10 @@ public final class HistoryStore {
         addCondition.accept("LOWER(user_name) = LOWER(?)", filter.user());
         addCondition.accept("cluster_id = ?", filter.clusterId());
         addCondition.accept("state = ?", filter.state());
+        if (filter.canceled() != null) {
+            addCondition.accept(
+                    filter.canceled() ? "summary_json LIKE ?" : "summary_json NOT LIKE ?", CANCELED_PATTERN);
+        }
         if (filter.text() != null) {
             sql.append(" AND (query_id LIKE ? ESCAPE '!' OR sql_text LIKE ? ESCAPE '!')");
             String pattern = "%" + filter.text().replaceAll("[!%_]", "!$0") + "%";

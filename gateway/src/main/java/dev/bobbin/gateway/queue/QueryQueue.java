@@ -12,7 +12,6 @@ import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.error.GatewayErrorCode;
-import dev.bobbin.gateway.history.HistoryBuffer;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
 import dev.bobbin.gateway.routing.Dispatcher;
@@ -58,23 +57,16 @@ public final class QueryQueue implements AutoCloseable {
     private final QueueStore store;
     private final Dispatcher dispatcher;
     private final ClusterRegistry clusters;
-    private final HistoryBuffer history;
     private final int capacity;
     private final Duration timeout;
     private final Map<QueryId, Entry> entries = new ConcurrentHashMap<>();
     private final PeriodicTask dispatchTask;
     private Deadline nextCleanup = Deadline.after(CLEANUP_INTERVAL);
 
-    public QueryQueue(
-            Configuration configuration,
-            QueueStore store,
-            Dispatcher dispatcher,
-            ClusterRegistry clusters,
-            HistoryBuffer history) {
+    public QueryQueue(Configuration configuration, QueueStore store, Dispatcher dispatcher, ClusterRegistry clusters) {
         this.store = store;
         this.dispatcher = dispatcher;
         this.clusters = clusters;
-        this.history = history;
         capacity = configuration.get(GatewayConfig.QUEUE_CAPACITY);
         timeout = configuration.get(GatewayConfig.QUEUE_TIMEOUT);
         dispatchTask = new PeriodicTask("dispatch-queue", DISPATCH_INTERVAL, this::dispatchAll).start();
@@ -314,10 +306,9 @@ public final class QueryQueue implements AutoCloseable {
 
     private boolean failQuery(QueuedQuery query, Failure failure) {
         HttpReply reply = new StatementResponse(query.statement().baseUri(), query.queryId(), "FAILED").fail(failure);
-        if (!store.setOutcome(query.queryId(), new QueueOutcome(reply.getText(), null))) {
+        if (!store.setFailure(query.summarize(null).withFailure(failure), new QueueOutcome(reply.getText(), null))) {
             return false;
         }
-        history.add(query.summarize(null).withFailure(failure));
         untrackQuery(query.queryId());
         return true;
     }

@@ -1,8 +1,10 @@
 package dev.bobbin.gateway.queue;
 
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.history.HistoryStore;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.StoredJson;
+import dev.bobbin.http.protocol.QuerySummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -69,12 +71,20 @@ public final class QueueStore {
 
     /** Returns false if the query already has an outcome. */
     public boolean setOutcome(QueryId queryId, QueueOutcome outcome) {
-        return database.update(
-                        "UPDATE queued_query SET outcome_millis = ?, outcome_json = ? WHERE query_id = ? AND outcome_millis IS NULL",
-                        System.currentTimeMillis(),
-                        StoredJson.encode(outcome),
-                        queryId.value())
-                > 0;
+        Database.Update update = createOutcomeUpdate(queryId, outcome);
+        return database.update(update.sql(), update.parameters().toArray()) > 0;
+    }
+
+    /** Like {@link #setOutcome}, and atomically adds {@code summary} to the history, since no cluster lists the query. */
+    boolean setFailure(QuerySummary summary, QueueOutcome outcome) {
+        return database.updateWithDependent(
+                createOutcomeUpdate(summary.queryId(), outcome), HistoryStore.createInsert(summary));
+    }
+
+    private static Database.Update createOutcomeUpdate(QueryId queryId, QueueOutcome outcome) {
+        return new Database.Update(
+                "UPDATE queued_query SET outcome_millis = ?, outcome_json = ? WHERE query_id = ? AND outcome_millis IS NULL",
+                List.of(System.currentTimeMillis(), StoredJson.encode(outcome), queryId.value()));
     }
 
     /** Records that a client has polled the query, which proves that it is not the duplicate of a repeated POST. */

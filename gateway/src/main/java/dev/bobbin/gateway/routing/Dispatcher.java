@@ -94,6 +94,16 @@ public final class Dispatcher {
         }
         String user = statement.session().user();
         Optional<Integer> limit = settings.getRules().findUserLimit(user);
+        if (limit.isPresent()) {
+            for (Cluster cluster : clusters.getAll()) {
+                if (!cluster.awaitQueryCount()) {
+                    return new DispatchResult.Deferred(
+                            "The live queries of user %s in cluster %s are not known yet"
+                                    .formatted(user, cluster.getId()),
+                            false);
+                }
+            }
+        }
         if (!reserveUser(user, limit)) {
             return new DispatchResult.Deferred(
                     "User %s has reached the limit of %d live queries".formatted(user, limit.orElseThrow()), false);
@@ -101,7 +111,7 @@ public final class Dispatcher {
         try {
             return requiredClusterId.isPresent()
                     ? dispatchToOwner(statement, requiredClusterId.get(), claim)
-                    : dispatchToGroup(statement, selectGroup(statement), claim);
+                    : dispatchToGroup(statement, selectGroup(statement), limit.isPresent(), claim);
         } finally {
             releaseUser(user);
         }
@@ -129,7 +139,8 @@ public final class Dispatcher {
                 : new DispatchResult.Deferred("Cluster " + clusterId + " has no leader", true);
     }
 
-    private DispatchResult dispatchToGroup(ClientStatement statement, String group, BooleanSupplier claim)
+    private DispatchResult dispatchToGroup(
+            ClientStatement statement, String group, boolean hasUserLimit, BooleanSupplier claim)
             throws InterruptedException {
         boolean mayHaveMissedDrain = !clusters.hasCurrentDefinitions();
         List<Cluster> candidates = clusters.getAll().stream()
@@ -144,10 +155,17 @@ public final class Dispatcher {
             return new DispatchResult.Deferred(
                     "Every cluster of routing group '%s' is draining".formatted(group), false);
         }
+        for (Cluster cluster : candidates) {
+            if (cluster.getDefinition().maxLiveQueries() > 0) {
+                var _ = cluster.awaitQueryCount();
+            }
+        }
         HttpReply refusal = null;
         boolean failed = false;
         boolean draining = false;
-        for (Optional<Cluster> next = reserveCluster(candidates); next.isPresent(); next = reserveCluster(candidates)) {
+        for (Optional<Cluster> next = reserveCluster(candidates, hasUserLimit);
+                next.isPresent();
+                next = reserveCluster(candidates, hasUserLimit)) {
             Cluster cluster = next.get();
             candidates.remove(cluster);
             try {
@@ -227,7 +245,7 @@ public final class Dispatcher {
     }
 
     /** Prefers a cluster that can run tasks, then the fewest live queries per worker thread. */
-    private synchronized Optional<Cluster> reserveCluster(List<Cluster> candidates) {
+    private synchronized Optional<Cluster> reserveCluster(List<Cluster> candidates, boolean hasUserLimit) {
         record Candidate(Cluster cluster, boolean degraded, double load) {}
         List<Candidate> eligible = new ArrayList<>();
         for (Cluster cluster : candidates) {
@@ -235,7 +253,8 @@ public final class Dispatcher {
             long liveCount =
                     cluster.getLiveQueries().countActive(_ -> true) + registeringClusters.count(cluster.getId());
             int limit = cluster.getDefinition().maxLiveQueries();
-            if (report.isPresent() && (limit == 0 || liveCount < limit)) {
+            boolean needsListing = (hasUserLimit || limit > 0) && !cluster.hasListing();
+            if (report.isPresent() && !needsListing && (limit == 0 || liveCount < limit)) {
                 eligible.add(new Candidate(
                         cluster,
                         report.get().unavailableReason() != null,

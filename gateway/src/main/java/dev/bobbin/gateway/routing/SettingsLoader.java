@@ -16,6 +16,7 @@ import dev.bobbin.gateway.store.StoredJson;
 import dev.bobbin.gateway.util.PeriodicTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -116,6 +117,9 @@ public final class SettingsLoader implements AutoCloseable {
         Settings loaded;
         try {
             loaded = store.load();
+            if (removeStoredAddresses(loaded)) {
+                loaded = store.load();
+            }
         } catch (StoreUnavailableException e) {
             storeAvailable = false;
             throw e;
@@ -129,13 +133,48 @@ public final class SettingsLoader implements AutoCloseable {
         clusters.confirmDefinitions(Duration.ofNanos(System.nanoTime() - startNanos));
     }
 
+    /**
+     * With stored addresses, a configured cluster would remain after its removal from {@code gateway.clusters}. Returns whether
+     * the store may have changed.
+     */
+    private boolean removeStoredAddresses(Settings loaded) {
+        boolean changed = false;
+        try {
+            for (ClusterDefinition cluster : loaded.clusters()) {
+                if (isConfigured(cluster.id()) && !cluster.coordinators().isEmpty()) {
+                    store.updateCluster(cluster.id(), stored -> stored.withCoordinators(List.of()));
+                    changed = true;
+                }
+            }
+        } catch (StoreUnavailableException e) {
+            LOG.debug("The next reload removes the stored addresses of the configured clusters", e);
+        }
+        return changed;
+    }
+
+    public boolean hasStoredAddresses(String clusterId) {
+        return settings.clusters().stream()
+                .anyMatch(cluster -> cluster.id().equals(clusterId)
+                        && !cluster.coordinators().isEmpty());
+    }
+
     private void applySettings(Settings loaded) {
         Map<String, ClusterDefinition> definitions = new TreeMap<>();
-        loaded.clusters().forEach(cluster -> definitions.put(cluster.id(), cluster));
+        for (ClusterDefinition stored : loaded.clusters()) {
+            // While an added cluster moves into gateway.clusters, a gateway that has not restarted yet keeps its
+            // addresses.
+            List<URI> coordinators = stored.coordinators().isEmpty()
+                    ? clusters.find(stored.id())
+                            .map(cluster -> cluster.getDefinition().coordinators())
+                            .orElse(List.of())
+                    : stored.coordinators();
+            definitions.put(stored.id(), stored.withCoordinators(coordinators));
+        }
         for (ClusterDefinition cluster : configuredClusters) {
             definitions.merge(
                     cluster.id(), cluster, (stored, configured) -> stored.withCoordinators(configured.coordinators()));
         }
+        definitions.values().removeIf(cluster -> cluster.coordinators().isEmpty());
         clusters.setDefinitions(definitions.values());
         settings = loaded;
     }

@@ -3,6 +3,7 @@ package dev.bobbin.gateway.routing;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.StoredJson;
+import java.util.function.UnaryOperator;
 
 /** The tables of clusters and routing rules. */
 public final class SettingsStore {
@@ -27,6 +28,22 @@ public final class SettingsStore {
                 == 0) {
             database.update(
                     "UPDATE cluster_definition SET definition_json = ? WHERE cluster_id = ?", json, cluster.id());
+        }
+    }
+
+    /** Replaces the cluster's definition, if it has one, unless another gateway changes it meanwhile. */
+    public void updateCluster(String clusterId, UnaryOperator<ClusterDefinition> change) {
+        for (String json : database.query(
+                "SELECT definition_json FROM cluster_definition WHERE cluster_id = ?",
+                row -> row.getString(1),
+                clusterId)) {
+            ClusterDefinition current =
+                    StoredJson.decode(json, ClusterDefinition.class, "cluster_definition " + clusterId);
+            database.update(
+                    "UPDATE cluster_definition SET definition_json = ? WHERE cluster_id = ? AND definition_json = ?",
+                    StoredJson.encode(change.apply(current)),
+                    clusterId,
+                    json);
         }
     }
 

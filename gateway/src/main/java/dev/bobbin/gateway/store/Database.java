@@ -45,6 +45,9 @@ public final class Database implements AutoCloseable {
         T map(ResultSet row) throws SQLException;
     }
 
+    /** A statement that changes rows, with its parameters. */
+    public record Update(String sql, List<? extends @Nullable Object> parameters) {}
+
     @FunctionalInterface
     private interface StatementAction<T> {
         T apply(PreparedStatement statement) throws SQLException;
@@ -148,17 +151,36 @@ public final class Database implements AutoCloseable {
         if (parameterLists.isEmpty()) {
             return;
         }
-        executeWrite(sql, statement -> {
+        executeTransaction(sql, statement -> {
+            for (@Nullable Object[] parameters : parameterLists) {
+                bindParameters(statement, parameters).addBatch();
+            }
+            return statement.executeBatch();
+        });
+    }
+
+    /** Runs {@code update} and, only if it changes a row, {@code dependent} in the same transaction. Returns whether it did. */
+    public boolean updateWithDependent(Update update, Update dependent) {
+        return executeTransaction(update.sql(), statement -> {
+            if (bindParameters(statement, update.parameters().toArray()).executeUpdate() == 0) {
+                return false;
+            }
+            try (PreparedStatement second = statement.getConnection().prepareStatement(dependent.sql())) {
+                bindParameters(second, dependent.parameters().toArray()).executeUpdate();
+            }
+            return true;
+        });
+    }
+
+    private <T> T executeTransaction(String sql, StatementAction<T> action) {
+        return executeWrite(sql, statement -> {
             Connection connection = statement.getConnection();
             try {
                 // The pool restores auto-commit when the connection returns.
                 connection.setAutoCommit(false);
-                for (@Nullable Object[] parameters : parameterLists) {
-                    bindParameters(statement, parameters).addBatch();
-                }
-                int[] rowCounts = statement.executeBatch();
+                T result = action.apply(statement);
                 connection.commit();
-                return rowCounts;
+                return result;
             } catch (SQLException e) {
                 // SQLite may have ended the transaction without its driver's knowledge. The pool's rollback would then
                 // fail, and leave the connection with neither auto-commit nor a transaction.

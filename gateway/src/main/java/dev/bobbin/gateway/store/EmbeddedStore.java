@@ -13,7 +13,9 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.flywaydb.core.api.FlywayException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +64,41 @@ public final class EmbeddedStore {
             }
         }
         return formatUrl(file);
+    }
+
+    /**
+     * Moves the store in {@code source}, if there is one, to {@code target}, unless that has its own. No gateway may have it
+     * open. The next call completes an interrupted move.
+     */
+    public static void moveStore(Path source, Path target, Configuration configuration) throws IOException {
+        if (!containsStore(source)) {
+            return;
+        }
+        if (containsStore(target)) {
+            LOG.warn("Using the store in {}, and leaving the one in {} unchanged", target, source);
+            return;
+        }
+        // This converts an H2 store. Closing the last connection moves the write-ahead logs into their files.
+        prepare(source, configuration);
+        List<String> fileNames = List.of(StoreReplica.FILE_NAME, FILE_NAME);
+        for (String fileName : fileNames) {
+            Path logFile = source.resolve(fileName + "-wal");
+            if (Files.exists(logFile) && Files.size(logFile) > 0) {
+                throw new ConfigurationException(
+                        "Cannot move the gateway's store to %s: %s is in use or corrupt".formatted(target, logFile));
+            }
+        }
+        Files.createDirectories(target);
+        for (String fileName : fileNames) {
+            if (Files.exists(source.resolve(fileName))) {
+                H2Migration.renameDurably(source.resolve(fileName), target.resolve(fileName));
+            }
+        }
+    }
+
+    public static boolean containsStore(Path directory) {
+        return Stream.of(FILE_NAME, H2Migration.H2_FILE_NAME, H2Migration.COPY_FILE_NAME)
+                .anyMatch(fileName -> Files.exists(directory.resolve(fileName)));
     }
 
     /** No connection to {@code file} may be open. If the repair fails, the store stays down, and live queries keep routing. */

@@ -1,6 +1,15 @@
 import { setText } from "./dom.js";
+import { formatTime } from "./format.js";
 
 const REFRESH_INTERVAL_MILLIS = 2000;
+const STALE_NOTICE_DELAY_MILLIS = 5000;
+const REQUEST_TIMEOUT_MILLIS = 60_000;
+
+/** @type {number | undefined} */
+let refreshEpochMillis;
+
+/** A response with an error status. After any other error, the request may have taken effect. */
+export class StatusError extends Error {}
 
 /**
  * @param {string} method
@@ -8,14 +17,20 @@ const REFRESH_INTERVAL_MILLIS = 2000;
  */
 export async function sendRequest(method, path) {
   // The origin, unlike a relative URL, drops credentials in the page's URL, which fetch refuses.
-  const response = await fetch(`${location.origin}/api/v1${path}`, { method });
-  if (!response.ok) throw new Error(`${response.status}: ${await response.text()}`);
+  const response = await fetch(`${location.origin}/api/v1${path}`, {
+    method,
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+  });
+  if (!response.ok) throw new StatusError(`${response.status}: ${await response.text()}`);
   return response;
 }
 
 /** @param {string} path */
 export async function fetchJson(path) {
-  const json = await (await sendRequest("GET", path)).json();
+  const noticeTimer = setTimeout(() => showProblem("The gateway does not answer"), STALE_NOTICE_DELAY_MILLIS);
+  const json = await sendRequest("GET", path)
+    .then((response) => response.json())
+    .finally(() => clearTimeout(noticeTimer));
   // New rows must not move a link away between the press and the release of a click.
   while (document.querySelector("main :active")) await new Promise(requestAnimationFrame);
   return json;
@@ -23,7 +38,11 @@ export async function fetchJson(path) {
 
 /** @param {unknown} error */
 export function showProblem(error) {
-  setText("problem", error instanceof Error ? error.message : String(error));
+  const message = error instanceof Error ? error.message : String(error);
+  setText(
+    "problem",
+    refreshEpochMillis ? `${message}. This page shows the data of ${formatTime(refreshEpochMillis)}.` : message,
+  );
 }
 
 /**
@@ -34,6 +53,7 @@ export async function refreshPeriodically(render) {
   let again = true;
   try {
     again = await render();
+    refreshEpochMillis = Date.now();
     setText("problem", undefined);
   } catch (error) {
     showProblem(error);

@@ -18,6 +18,17 @@ export function formatDuration(millis) {
   return millis < 7_200_000 ? `${(millis / 60_000).toFixed(1)} min` : `${(millis / 3_600_000).toFixed(1)} h`;
 }
 
+/**
+ * Formats equidistant durations with enough digits to distinguish them.
+ * @param {number[]} ticksMillis at least two, ascending, and at least 1 ms apart
+ */
+export function formatTicks(ticksMillis) {
+  const labels = ticksMillis.map(formatDuration);
+  if (new Set(labels).size === labels.length) return labels;
+  const digitCount = Math.max(0, Math.ceil(3 - Math.log10(ticksMillis[1] - ticksMillis[0])));
+  return ticksMillis.map((millis) => `${(millis / 1000).toFixed(digitCount)} s`);
+}
+
 /** @param {number} epochMillis */
 export function formatTime(epochMillis) {
   // This locale writes local time in ISO 8601 order.

@@ -42,8 +42,9 @@ function createQueryTable(queries) {
 }
 
 refreshPeriodically(async () => {
+  const excludeCanceled = parameters.get("state")?.toUpperCase() === "FAILED";
   /** @type {QuerySummary[]} */
-  const queries = await fetchJson(`/queries?limit=${PAGE_SIZE}&${parameters}`);
+  const queries = await fetchJson(`/queries?limit=${PAGE_SIZE}&excludeCanceled=${excludeCanceled}&${parameters}`);
   updateChildren(getElement("queries"), queries.length > 0 ? createQueryTable(queries) : "No query matches.");
   const olderLink = getElement("older");
   olderLink.hidden = queries.length < PAGE_SIZE;

@@ -1,4 +1,4 @@
-import { fetchJson, refreshPeriodically, sendRequest } from "./api.js";
+import { StatusError, fetchJson, refreshPeriodically, sendRequest } from "./api.js";
 import { createBadge, createElement, createFacts, createTable, getElement, setText, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatState, formatTime, hasEnded } from "./format.js";
 import { createStageGraph } from "./stage-graph.js";
@@ -19,12 +19,21 @@ function showAttempt(attempt) {
   setText("attempt", parts.join(" · "));
 }
 
+/**
+ * Shows the text only while the query is live.
+ * @param {string | undefined} text
+ */
+function showCancelProblem(text) {
+  setText("cancel-problem", getElement("cancel").hidden ? undefined : text);
+}
+
 /** @param {QueryReport} report */
 function renderSummary({ summary, statistics, sql, resourceGroup }) {
   setText("query-id", summary.queryId);
   const progress = hasEnded(summary) ? "" : createElement("progress", { value: summary.progress });
   updateChildren(getElement("state"), createBadge(formatState(summary)), " ", progress);
   getElement("cancel").hidden = hasEnded(summary);
+  if (hasEnded(summary)) showCancelProblem(undefined);
   getElement("message").className = formatState(summary) === "FAILED" ? "error" : "notice";
   setText("message", summary.errorName ? `${summary.errorName}: ${summary.errorMessage}` : summary.waitReason);
   updateChildren(
@@ -122,14 +131,19 @@ function formatTask(attempt) {
 }
 
 /**
- * Names the attempt that took over: the first to start of those that outlasted the failed one.
+ * Names the attempt that took over. Of those that outlasted the failed one, it is the saved one, or else a live one, or
+ * else the first to start.
  * @param {Attempt} failed
  * @param {Attempt[]} taskAttempts
  */
 function describeRetry(failed, taskAttempts) {
-  const [retry] = taskAttempts
+  const retries = taskAttempts
     .filter((attempt) => (attempt.endEpochMillis || Infinity) > failed.endEpochMillis)
     .sort((left, right) => (left.startEpochMillis || Infinity) - (right.startEpochMillis || Infinity));
+  const retry =
+    retries.find((attempt) => attempt.state === "SAVED") ??
+    retries.find((attempt) => attempt.endEpochMillis === 0) ??
+    retries[0];
   return retry ? `${retry.workerId} (${retry.state.toLowerCase()})` : "None";
 }
 
@@ -159,11 +173,16 @@ function renderFailures(attempts, summary) {
 }
 
 getElement("legend").append(...createLegend());
-getElement("cancel").onclick = () =>
+getElement("cancel").onclick = () => {
+  showCancelProblem("The gateway has not confirmed the cancel yet.");
   sendRequest("POST", `${queryPath}/cancel`).then(
-    () => setText("cancel-problem", undefined),
-    (error) => setText("cancel-problem", `The query was not canceled. ${error.message}`),
+    () => showCancelProblem(undefined),
+    (error) => {
+      const outcome = error instanceof StatusError ? "The query was not canceled" : "The cancel was not confirmed";
+      showCancelProblem(`${outcome}. ${error.message}`);
+    },
   );
+};
 getElement("more-failures").onclick = () => {
   maxListedFailureCount *= 10;
   renderFailuresAgain();

@@ -1,7 +1,7 @@
 // Task attempts over time, one band for each worker. A canvas, unlike an element for each attempt, stays fluid at 100,000.
 
 import { createElement } from "./dom.js";
-import { formatDuration } from "./format.js";
+import { formatTicks } from "./format.js";
 
 const LABEL_WIDTH = 120;
 const AXIS_HEIGHT = 20;
@@ -111,7 +111,7 @@ export class Timeline {
       this.#bands.push({ workerId, firstLane: this.#laneCount, laneCount: laneEnds.length });
       this.#laneCount += laneEnds.length;
     }
-    this.#durationMillis = Math.max(1, endEpochMillis - startEpochMillis);
+    this.#durationMillis = Math.max(TICK_COUNT, endEpochMillis - startEpochMillis);
     this.#requestDraw();
   }
 
@@ -205,12 +205,14 @@ export class Timeline {
     const [lineColor, textColor] = ["#dde1e8", "#626c7e"];
     context.font = "11px system-ui, sans-serif";
     context.textBaseline = "middle";
-    for (let tick = 0; tick < TICK_COUNT; tick++) {
-      const millis = scale.start + ((scale.end - scale.start) * tick) / TICK_COUNT;
+    const stepMillis = (scale.end - scale.start) / TICK_COUNT;
+    const ticksMillis = Array.from({ length: TICK_COUNT }, (_, tick) => scale.start + stepMillis * tick);
+    const labels = formatTicks(ticksMillis);
+    for (const [tick, millis] of ticksMillis.entries()) {
       context.fillStyle = lineColor;
       context.fillRect(scale.toX(millis), 0, 1, height);
       context.fillStyle = textColor;
-      context.fillText(formatDuration(millis), scale.toX(millis) + 4, AXIS_HEIGHT / 2);
+      context.fillText(labels[tick], scale.toX(millis) + 4, AXIS_HEIGHT / 2);
     }
     let nextLabelY = 0;
     for (const band of this.#bands) {

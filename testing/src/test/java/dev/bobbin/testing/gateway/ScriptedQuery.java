@@ -47,6 +47,7 @@ final class ScriptedQuery {
 
     private final byte[] slugKey = UUID.randomUUID().toString().getBytes(UTF_8);
     private final List<String> words;
+    private volatile long startEpochMillis;
     private volatile long endEpochMillis;
 
     ScriptedQuery(QueryId id, String sql, Session session) {
@@ -56,7 +57,10 @@ final class ScriptedQuery {
         words = Splitter.on(' ').splitToList(sql);
     }
 
-    void start() {
+    synchronized void start() {
+        if (!started) {
+            startEpochMillis = System.currentTimeMillis();
+        }
         started = true;
         switch (words.getFirst()) {
             case "wait" -> {}
@@ -119,7 +123,8 @@ final class ScriptedQuery {
                 statistics,
                 state == QueryState.FINISHED ? getResult() : null,
                 failure,
-                state == QueryState.FINISHED && hasReader);
+                state == QueryState.FINISHED && hasReader,
+                started ? session.startEpochMillis() + elapsedMillis - startEpochMillis : 0);
     }
 
     private QueryResult getResult() {

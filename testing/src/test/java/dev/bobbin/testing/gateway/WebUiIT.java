@@ -228,10 +228,97 @@ class WebUiIT {
         }
         Await.until(() -> !getText().contains("the last known"));
         assertThat(getText()).contains("The query was not canceled. 503");
+        deployment.getQuery(running).finish(Optional.empty());
+        Await.until(() -> !browser.findElement(By.id("cancel")).isDisplayed());
+        assertThat(getText()).doesNotContain("The query was not canceled");
         assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
                 .singleElement()
                 .asString()
                 .contains("/cancel");
+    }
+
+    @Test
+    void retryNamesTheSavedAttempt() {
+        deployment.clusters.getFirst().details = status -> {
+            QueryDetails details = createRetriedDetails(status);
+            AttemptStatus failed = details.attempts().getFirst();
+            List<AttemptStatus> attempts = new ArrayList<>(details.attempts());
+            attempts.add(new AttemptStatus(
+                    new AttemptId(failed.attemptId().taskId(), 0, 1, 2),
+                    "worker3",
+                    AttemptState.CANCELED,
+                    false,
+                    failed.endEpochMillis() + 10,
+                    failed.endEpochMillis() + 500,
+                    1,
+                    0,
+                    0,
+                    null));
+            return new QueryDetails(status, details.stages(), attempts);
+        };
+        browser.get(client.finish(client.post("pages 1")).required("infoUri").asString());
+        awaitText("Disk error");
+        assertThat(readFirstRow("failures")).containsEntry("Retry", "worker2 (saved)");
+    }
+
+    @Test
+    void stateFilterSelectsTheDisplayedState() {
+        RawClient user = client.withUser("erin");
+        String failedId = getId(user.finish(user.post("fail")));
+        String canceledId = getId(user.poll(user.post("wait")));
+        user.getStatus("POST", "/api/v1/queries/" + canceledId + "/cancel");
+        Await.until(() -> user.getJson("/api/v1/queries?user=erin&state=FAILED").size() == 2);
+
+        browser.get(client.server() + "/ui/queries.html?user=erin&state=FAILED");
+        awaitText(failedId);
+        assertThat(getText()).doesNotContain(canceledId);
+        browser.findElement(By.xpath("//option[text()='CANCELED']")).click();
+        browser.findElement(By.cssSelector("#filter button")).click();
+        awaitText(canceledId);
+        assertThat(getText()).doesNotContain(failedId);
+    }
+
+    @Test
+    void zoomedTimelineHasDistinctTicks() {
+        browser.get(client.server() + "/ui/queries.html");
+        Object labels = browser.executeAsyncScript("""
+                const { Timeline } = await import("./timeline.js");
+                const canvas = document.body.appendChild(document.createElement("canvas"));
+                canvas.style.width = "1020px";
+                const labels = [];
+                canvas.getContext("2d").fillText = (text) => labels.push(text);
+                canvas.setPointerCapture = () => {};
+                new Timeline(canvas, () => {}).setAttempts([], 0, 300_000);
+                canvas.onpointerdown({ offsetX: 768 });
+                canvas.onpointermove({ offsetX: 780 });
+                canvas.onpointerup();
+                requestAnimationFrame(() => arguments[0](labels));""");
+        assertThat(labels)
+                .isEqualTo(List.of(
+                        "216.0 s", "216.5 s", "217.0 s", "217.5 s", "218.0 s", "218.5 s", "219.0 s", "219.5 s"));
+    }
+
+    @Test
+    void reportsStaleDataAndAnUnconfirmedCancelWhileTheGatewayIsPaused(@TempDir Path directory) throws Exception {
+        try (ProcessCluster cluster = ProcessCluster.start(directory, "--workers=1", "--spool-nodes=2")) {
+            RawClient user = new RawClient(cluster.getUri());
+            JsonNode running =
+                    user.poll(user.post("SELECT count(*) FROM tpch.sf1000.orders WHERE o_comment LIKE '%none%'"));
+            browser.get(running.required("infoUri").asString());
+            awaitText("RUNNING");
+
+            cluster.pause(cluster.getNode("gateway-1"));
+            try {
+                browser.findElement(By.id("cancel")).click();
+                assertThat(getText()).contains("The gateway has not confirmed the cancel yet");
+                awaitText("The gateway does not answer. This page shows the data of");
+            } finally {
+                cluster.resume(cluster.getNode("gateway-1"));
+            }
+            awaitText("Query was canceled");
+            assertThat(getText()).doesNotContain("not confirmed", "does not answer");
+            browser.get("about:blank");
+        }
     }
 
     /** The scan has read every byte of the table, and its rows compress well. Their sort, which takes longer, is held. */

@@ -110,7 +110,11 @@ final class StatusReporter {
                 createStatistics(query, run),
                 outcome == null ? null : outcome.result(),
                 outcome == null ? null : outcome.failure(),
-                endedQueries.isResultUnread(query));
+                endedQueries.isResultUnread(query),
+                query.hasStarted()
+                        ? (outcome == null ? context.getEpochMillis() : outcome.epochMillis())
+                                - query.getStartedEpochMillis()
+                        : 0);
     }
 
     QueryDetails createDetails(Query query) {
@@ -123,10 +127,15 @@ final class StatusReporter {
                         attempt -> attempt.attemptId().taskId().stageId()));
         List<StageStatus> stages = new ArrayList<>();
         List<AttemptStatus> attempts = new ArrayList<>();
+        List<AttemptSummary> unapplied = tasks.listUnappliedAttempts(query);
         for (StageState stage : query.getStages()) {
+            List<AttemptSummary> stageUnapplied = unapplied.stream()
+                    .filter(attempt -> attempt.attemptId().taskId().stageId() == stage.getId())
+                    .toList();
             List<AttemptStatus> live = liveByStageId.getOrDefault(stage.getId(), List.of());
-            stages.add(describeStage(stage, live.size()));
+            stages.add(describeStage(stage, live.size(), sumCpuMillis(stageUnapplied)));
             stage.getTasks().forEach(task -> task.attempts().forEach(ended -> attempts.add(describeAttempt(ended))));
+            stageUnapplied.forEach(ended -> attempts.add(describeAttempt(ended)));
             attempts.addAll(live);
         }
         return new QueryDetails(createStatus(query), stages, attempts);
@@ -214,7 +223,8 @@ final class StatusReporter {
         boolean finished = outcome != null && outcome.failure() == null;
         long queuedMillis = Math.max(0, queueEndMillis - query.getCreatedEpochMillis());
         long elapsedMillis = Math.max(0, endMillis - query.getCreatedEpochMillis());
-        long cpuMillis = run.map(tasks::getCpuMillis).orElseGet(() -> query.sumTotals(StageTotals::cpuMillis));
+        long cpuMillis = run.map(tasks::getCpuMillis).orElseGet(() -> query.sumTotals(StageTotals::cpuMillis))
+                + sumCpuMillis(tasks.listUnappliedAttempts(query));
         if (query.readsHiddenRows()) {
             return QueryStatistics.ofTimes(
                     query.getCreatedEpochMillis(), queuedMillis, elapsedMillis, cpuMillis, finished);
@@ -245,7 +255,13 @@ final class StatusReporter {
                 query.sumTotals(StageTotals::outputBytes));
     }
 
-    private static StageStatus describeStage(StageState stage, int runningAttemptCount) {
+    private static long sumCpuMillis(List<AttemptSummary> attempts) {
+        return attempts.stream()
+                .mapToLong(attempt -> attempt.statistics().cpuMillis())
+                .sum();
+    }
+
+    private static StageStatus describeStage(StageState stage, int runningAttemptCount, long unappliedCpuMillis) {
         StageTotals totals = stage.getTotals();
         return new StageStatus(
                 stage.getId(),
@@ -255,7 +271,7 @@ final class StatusReporter {
                 totals.completedTaskCount(),
                 runningAttemptCount,
                 totals.failedAttemptCount(),
-                totals.cpuMillis(),
+                totals.cpuMillis() + unappliedCpuMillis,
                 totals.savedElapsedMillis(),
                 totals.maxTaskMillis(),
                 totals.outputRowCount(),

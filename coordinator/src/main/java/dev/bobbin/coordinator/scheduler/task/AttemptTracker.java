@@ -21,6 +21,8 @@ import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageTotals;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.id.TaskId;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolErrorCode;
 import dev.bobbin.worker.protocol.AttemptStatistics;
@@ -50,6 +52,8 @@ final class AttemptTracker {
     private final Consumer<QueryRun> stepRequest;
     private final ListMultimap<RemoteWorker, AttemptId> resultsToAcknowledge =
             MultimapBuilder.linkedHashKeys().arrayListValues().build();
+    private final ListMultimap<QueryId, AttemptSummary> proposedOutcomes =
+            MultimapBuilder.linkedHashKeys().linkedListValues().build();
 
     AttemptTracker(
             LeaderContext context,
@@ -186,7 +190,7 @@ final class AttemptTracker {
                 admission != null && admission.analyze() ? statistics : statistics.withoutOperators();
         AttemptSummary summary =
                 attempt.createSummary(AttemptState.SAVED, context.getEpochMillis(), logged, output, null);
-        logOutcome(attempt, new TaskCommitted(summary, output), () -> {
+        logOutcome(attempt, summary, new TaskCommitted(summary, output), () -> {
             task.endCommit();
 
             if (!task.getState().isSaved()) {
@@ -302,16 +306,33 @@ final class AttemptTracker {
     private void logEnd(
             AttemptRun attempt, AttemptState state, AttemptStatistics statistics, @Nullable Failure failure) {
         AttemptSummary summary = attempt.createSummary(state, context.getEpochMillis(), statistics, null, failure);
-        logOutcome(attempt, new AttemptEnded(summary), () -> {});
+        logOutcome(attempt, summary, new AttemptEnded(summary), () -> {});
         if (!attempt.getTask().isCommitting()) {
             context.getLog().flush();
         }
     }
 
-    private void logOutcome(AttemptRun attempt, LogRecord record, Runnable onApplied) {
+    /** Returns the attempts of an ended query whose outcomes are proposed and not yet applied, as the log will record them. */
+    List<AttemptSummary> listUnappliedAttempts(Query query) {
+        return proposedOutcomes.get(query.getId()).stream()
+                .filter(attempt -> {
+                    TaskId taskId = attempt.attemptId().taskId();
+                    return taskId.stageId() < query.getStages().size()
+                            && !query.getStage(taskId.stageId())
+                                    .getTask(taskId.taskIndex())
+                                    .hasEnded(attempt.attemptId());
+                })
+                .map(attempt ->
+                        attempt.state() == AttemptState.SAVED ? attempt.withState(AttemptState.DISCARDED) : attempt)
+                .toList();
+    }
+
+    private void logOutcome(AttemptRun attempt, AttemptSummary summary, LogRecord record, Runnable onApplied) {
         TaskRun task = attempt.getTask();
         task.onOutcomeProposed(attempt.getId());
+        proposedOutcomes.put(attempt.getQueryId(), summary);
         context.getLog().appendDeferred(record, () -> {
+            proposedOutcomes.remove(attempt.getQueryId(), summary);
             task.onOutcomeApplied(attempt.getId());
             workers.find(attempt.getWorker().getId())
                     .ifPresent(worker -> queueAcknowledgement(worker, attempt.getId()));

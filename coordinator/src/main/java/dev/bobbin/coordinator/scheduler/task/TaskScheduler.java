@@ -10,6 +10,8 @@ import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.WorkerListener;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
+import dev.bobbin.coordinator.state.AttemptSummary;
+import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
@@ -121,6 +123,11 @@ public final class TaskScheduler {
     /** Returns the CPU time of the query's logged and live attempts. */
     public long getCpuMillis(QueryRun run) {
         return registry.getCpuMillis(run);
+    }
+
+    /** Returns the attempts that an ended query's state still lacks, because their outcomes follow its end in the log. */
+    public List<AttemptSummary> listUnappliedAttempts(Query query) {
+        return query.hasEnded() ? tracker.listUnappliedAttempts(query) : List.of();
     }
 
     public List<AttemptStatus> describeLiveAttempts(QueryRun run) {

@@ -1,0 +1,53 @@
+package dev.bobbin.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.coordinator.api.QueryDetails;
+import dev.bobbin.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+class QueryReportTest {
+    private final SimulatedCluster cluster = SimulatedCluster.start(new ClusterOptions());
+
+    @Test
+    void firstReportOfACanceledQueryHasItsAttemptsAndCpuTime() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 2, 600_000));
+        cluster.events.runFor(20_000);
+        client.cancel();
+        cluster.events.runUntil(
+                "the query has failed",
+                10_000,
+                () -> cluster.getDetails(client).status().failure() != null);
+        QueryDetails first = cluster.getDetails(client);
+        cluster.events.runFor(5000);
+        QueryDetails last = cluster.getDetails(client);
+
+        assertThat(last.status().statistics().cpuMillis()).isPositive();
+        assertThat(first.status().statistics().cpuMillis())
+                .isEqualTo(last.status().statistics().cpuMillis());
+        assertThat(first.attempts()).hasSize(2).containsExactlyInAnyOrderElementsOf(last.attempts());
+        assertThat(first.stages().getFirst().cpuMillis())
+                .isEqualTo(last.stages().getFirst().cpuMillis());
+    }
+
+    @Test
+    @ExpectedFailure("timestamps-stay-ahead-after-clock-error")
+    void timestampsRecoverAfterALeaderClockIsCorrected() {
+        long startMillis = cluster.events.getMillis();
+        long startEpochMillis = measureCreationTime();
+        SimulatedCoordinator leader = cluster.log.getLeader();
+        leader.clockSkewMillis += 3_600_000;
+        measureCreationTime();
+        leader.clockSkewMillis -= 3_600_000;
+        cluster.events.runFor(300_000);
+
+        long expectedEpochMillis = startEpochMillis + cluster.events.getMillis() - startMillis;
+        assertThat(measureCreationTime()).isLessThan(expectedEpochMillis + 60_000);
+    }
+
+    private long measureCreationTime() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.runUntilDone(client);
+        return cluster.getDetails(client).status().statistics().createdEpochMillis();
+    }
+}
