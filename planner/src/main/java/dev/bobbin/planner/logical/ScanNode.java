@@ -9,6 +9,10 @@ import java.util.function.UnaryOperator;
 
 /** Reads each of {@code columns} into the output at the same index. */
 public record ScanNode(Table table, List<Column> columns, List<ColumnReference> outputs) implements LogicalNode {
+    public ScanNode {
+        outputs = new IndexedList<>(outputs);
+    }
+
     public Column getColumn(ColumnReference output) {
         return columns.get(outputs.indexOf(output));
     }

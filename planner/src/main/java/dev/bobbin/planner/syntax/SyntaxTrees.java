@@ -3,9 +3,22 @@ package dev.bobbin.planner.syntax;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.bobbin.core.thread.ThreadControl;
+import io.trino.sql.tree.DataType;
+import io.trino.sql.tree.Identifier;
+import io.trino.sql.tree.JsonPathParameter;
+import io.trino.sql.tree.JsonTable;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.NodeLocation;
+import io.trino.sql.tree.PatternRecognitionRelation;
+import io.trino.sql.tree.Pivot;
 import io.trino.sql.tree.QualifiedName;
+import io.trino.sql.tree.Row;
+import io.trino.sql.tree.TableFunctionInvocation;
+import io.trino.sql.tree.WindowDefinition;
+import io.trino.sql.tree.WindowFrame;
+import io.trino.sql.tree.WindowOperation;
+import io.trino.sql.tree.WindowReference;
+import io.trino.sql.tree.WindowSpecification;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
@@ -42,22 +55,49 @@ public final class SyntaxTrees {
                 .map(Node.class::cast);
     }
 
-    /** Returns a value that is equal for two nodes only if they differ in nothing but their locations and the case of qualified names. */
+    /**
+     * Returns a value that is equal for two nodes only if they differ in nothing but their locations, the case of qualified names,
+     * and quotes that do not change the meaning of an identifier.
+     */
     public static Object getStructure(Node node) {
-        return describePart(node);
+        return describePart(node, false);
     }
 
-    private static Object describePart(Object part) {
+    private static Object describePart(Object part, boolean comparesQuotes) {
         ThreadControl.yieldIfNeeded();
+        if (part instanceof Identifier identifier) {
+            return List.of(
+                    Identifier.class.getName(), identifier.getValue(), comparesQuotes && identifier.isDelimited());
+        }
         if (part instanceof byte[] bytes) {
             return ByteBuffer.wrap(bytes);
         }
         if (!hasSyntaxFields(part) && !(part instanceof List<?>) && !(part instanceof Optional<?>)) {
             return part;
         }
-        List<Object> parts =
-                listParts(part).stream().map(SyntaxTrees::describePart).toList();
+        List<Object> parts = listParts(part).stream()
+                .map(child -> describePart(child, comparesQuotes || hasCaseSensitiveNames(part)))
+                .toList();
         return hasSyntaxFields(part) ? List.of(part.getClass().getName(), parts) : parts;
+    }
+
+    /** Returns whether quotes can decide the case of a name in {@code part}. The names of columns and relations ignore case. */
+    private static boolean hasCaseSensitiveNames(Object part) {
+        return switch (part) {
+            case Row.Field field -> field.getName().isPresent();
+            case WindowSpecification window -> window.getExistingWindowName().isPresent();
+            case WindowFrame frame -> frame.getPattern().isPresent();
+            case DataType _,
+                    JsonPathParameter _,
+                    JsonTable _,
+                    PatternRecognitionRelation _,
+                    Pivot _,
+                    TableFunctionInvocation _,
+                    WindowDefinition _,
+                    WindowOperation _,
+                    WindowReference _ -> true;
+            default -> false;
+        };
     }
 
     private static List<?> listParts(Object part) {
