@@ -29,6 +29,7 @@ public final class SessionHeaders {
     private static final Splitter LIST_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
     private static final String NO_TRANSACTION = "NONE";
     private static final List<String> JAVA_CLIENT_SOURCES = List.of("trino-jdbc", "trino-cli");
+    private static final String JAVA_CLIENT_CAPABILITY = "PATH";
     private static final CharMatcher HEADER_CHARACTERS =
             CharMatcher.inRange(' ', '~').or(CharMatcher.inRange('¡', 'ÿ'));
 
@@ -77,8 +78,8 @@ public final class SessionHeaders {
             HttpReply reply, SessionUpdate update, QueryId queryId, Session session, int maxHeaderBytes) {
         return switch (update) {
             case SessionUpdate.Use use ->
-                reply.withHeader(ProtocolHeaders.SET_CATALOG, checkName(use.catalog()))
-                        .withHeader(ProtocolHeaders.SET_SCHEMA, checkName(use.schema()));
+                reply.withHeader(ProtocolHeaders.SET_CATALOG, checkName(use.catalog(), session))
+                        .withHeader(ProtocolHeaders.SET_SCHEMA, checkName(use.schema(), session));
             case SessionUpdate.SetProperty(String name, String value) ->
                 value == null
                         ? reply.withHeader(ProtocolHeaders.CLEAR_SESSION, name)
@@ -95,20 +96,31 @@ public final class SessionHeaders {
     }
 
     /** The protocol does not encode these names. Jetty writes other characters as spaces, which could select another schema. */
-    private static String checkName(String name) {
+    private static String checkName(String name, Session session) {
         if (!HEADER_CHARACTERS.matchesAllOf(name) || !name.equals(name.strip())) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
                     "USE cannot select '%s', because an HTTP header holds only Latin-1 text without outer spaces. Qualify the table names instead"
                             .formatted(name));
         }
+        if (isJavaClient(session) && !CharMatcher.ascii().matchesAllOf(name)) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "USE cannot select '%s', because the client %s can send only ASCII names. Qualify the table names instead"
+                            .formatted(name, session.source()));
+        }
         return name;
+    }
+
+    /** An application can rename the source, but not remove the capability. */
+    private static boolean isJavaClient(Session session) {
+        return JAVA_CLIENT_SOURCES.contains(requireNonNullElse(session.source(), ""))
+                || session.clientCapabilities().contains(JAVA_CLIENT_CAPABILITY);
     }
 
     /** Trino's Java clients accept such a value, and then fail every later statement of the session. */
     private static String checkValue(String name, String value, Session session) {
-        if (JAVA_CLIENT_SOURCES.contains(requireNonNullElse(session.source(), ""))
-                && !CharMatcher.ascii().matchesAllOf(value)) {
+        if (isJavaClient(session) && !CharMatcher.ascii().matchesAllOf(value)) {
             throw new BobbinException(
                     StandardErrorCode.INVALID_SESSION_PROPERTY,
                     "The client %s can send only ASCII text as the value of %s".formatted(session.source(), name));

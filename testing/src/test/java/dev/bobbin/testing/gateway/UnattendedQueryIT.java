@@ -252,4 +252,15 @@ class UnattendedQueryIT {
             assertThat(statement.execute("SELECT 1")).isTrue();
         }
     }
+
+    @Test
+    void aSchemaThatJdbcCannotSendIsRefusedAndTheConnectionStaysUsable() throws SQLException {
+        try (Connection connection = client.connectJdbc();
+                Statement statement = connection.createStatement()) {
+            connection.setClientInfo("ApplicationName", "reports");
+            statement.execute("CREATE SCHEMA iceberg.\"café\"");
+            assertThatThrownBy(() -> statement.execute("USE iceberg.\"café\"")).hasMessageContaining("only ASCII");
+            assertThat(statement.execute("SELECT 1")).isTrue();
+        }
+    }
 }
