@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.spool.LogPosition;
+import dev.bobbin.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** What the leader concludes from the log positions of the spool nodes. */
@@ -62,5 +63,20 @@ class LogLossTest {
         cluster.runUntilDone(client);
 
         assertThat(client.failure.name()).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+    }
+
+    @Test
+    @ExpectedFailure("log-tail-lost-with-spool-nodes")
+    void lossOfTheLastAcknowledgedEntryIsDetectedAfterACrashOfTheSpoolNodes() {
+        cluster.events.runFor(5000);
+        int entryCount = cluster.log.entries.size();
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 600_000));
+        cluster.events.runUntil("the registration", 5000, () -> client.queryId != null);
+        cluster.spoolNodes.forEach(node -> node.crash(true));
+        cluster.log.rollBack(entryCount);
+        cluster.spoolNodes.forEach(SimulatedSpoolNode::start);
+        cluster.events.runFor(5000);
+
+        assertThat(cluster.getLeaderStatus().unavailableReason()).contains("COORDINATOR_LOG_LOST");
     }
 }
