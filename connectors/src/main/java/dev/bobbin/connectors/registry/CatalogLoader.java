@@ -7,6 +7,7 @@ import dev.bobbin.connectors.generator.GeneratorCatalog;
 import dev.bobbin.connectors.generator.TpcdsGenerator;
 import dev.bobbin.connectors.generator.TpchGenerator;
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
+import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.connectors.storage.MountChecks;
 import dev.bobbin.core.config.Configuration;
@@ -39,6 +40,7 @@ public final class CatalogLoader {
                 new GeneratorCatalog(
                         "freight", scale -> FreightGenerator.createAll(scale, FreightGenerator.DEFAULT_SEED)));
         FooterCache footers = new FooterCache();
+        Map<String, WritableIcebergCatalog> sharedCatalogs = new TreeMap<>();
         for (String name : findCatalogNames(configuration)) {
             if (catalogs.containsKey(name) || name.equals(SYSTEM_CATALOG)) {
                 throw new ConfigurationException("Invalid key %s: catalog '%s' is built in"
@@ -47,7 +49,17 @@ public final class CatalogLoader {
                                         .name(),
                                 name));
             }
-            catalogs.put(name, new CatalogSettings(name, configuration, mountChecks).createCatalog(footers));
+            CatalogSettings settings = new CatalogSettings(name, configuration, mountChecks);
+            Catalog catalog = settings.createCatalog(
+                    footers,
+                    () -> sharedCatalogs.entrySet().stream()
+                            .filter(peer -> !peer.getKey().equals(name))
+                            .flatMap(peer -> peer.getValue().listRelationSummaries().stream())
+                            .toList());
+            catalogs.put(name, catalog);
+            if (settings.acceptsRegistrations()) {
+                sharedCatalogs.put(name, (WritableIcebergCatalog) catalog);
+            }
         }
         return Catalogs.of(catalogs);
     }

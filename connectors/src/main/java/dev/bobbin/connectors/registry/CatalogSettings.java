@@ -8,6 +8,7 @@ import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
@@ -40,15 +41,20 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
     private static final List<ConfigKey<String>> JDBC_SECRET_KEYS =
             List.of(ConnectorsConfig.CATALOG_URI, ConnectorsConfig.JDBC_PASSWORD);
 
-    Catalog createCatalog(FooterCache footers) {
+    Catalog createCatalog(FooterCache footers, PeerCatalogs peers) {
         FileStorage storage = createStorage();
         return switch (getValue(ConnectorsConfig.TYPE)) {
             case "files" -> new FilesCatalog(name, storage, getRoot(), footers, mountChecks);
-            case "iceberg" -> createDirectoryCatalog(storage, footers);
-            case "iceberg-jdbc" -> createJdbcCatalog(storage, footers);
-            case "iceberg-rest" -> createRestCatalog(storage, footers);
+            case "iceberg" -> createDirectoryCatalog(storage, footers, peers);
+            case "iceberg-jdbc" -> createJdbcCatalog(storage, footers, peers);
+            case "iceberg-rest" -> createRestCatalog(storage, footers, peers);
             default -> throw createError(ConnectorsConfig.TYPE, "files, iceberg, iceberg-jdbc or iceberg-rest");
         };
+    }
+
+    /** Returns whether other engines can register existing tables in the catalog. */
+    boolean acceptsRegistrations() {
+        return List.of("iceberg-jdbc", "iceberg-rest").contains(getValue(ConnectorsConfig.TYPE));
     }
 
     CatalogBackup createBackup() {
@@ -107,7 +113,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 path, mountChecks.createCheck(name, path, () -> DirectoryPointerStore.findIdentity(path)));
     }
 
-    private Catalog createDirectoryCatalog(FileStorage storage, FooterCache footers) {
+    private Catalog createDirectoryCatalog(FileStorage storage, FooterCache footers, PeerCatalogs peers) {
         String warehouse = getRoot();
         PointerStore store = createDirectoryStore();
         return new WritableIcebergCatalog(
@@ -116,7 +122,8 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 storage,
                 footers,
                 warehouse,
-                mountChecks);
+                mountChecks,
+                peers);
     }
 
     private Warehouse createWarehouse(@Nullable String root, boolean holdsAllTables) {
@@ -148,7 +155,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
         };
     }
 
-    private Catalog createJdbcCatalog(FileStorage storage, FooterCache footers) {
+    private Catalog createJdbcCatalog(FileStorage storage, FooterCache footers, PeerCatalogs peers) {
         Supplier<PointerStore> connector = createJdbcConnector();
         String warehouse = findRoot();
         return new WritableIcebergCatalog(
@@ -158,7 +165,8 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 storage,
                 footers,
                 warehouse,
-                mountChecks);
+                mountChecks,
+                peers);
     }
 
     /** The driver creates a missing database file. */
@@ -168,7 +176,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 name, file, () -> file.toFile().length() > 0 ? Optional.of("sqlite") : Optional.empty());
     }
 
-    private Catalog createRestCatalog(FileStorage storage, FooterCache footers) {
+    private Catalog createRestCatalog(FileStorage storage, FooterCache footers, PeerCatalogs peers) {
         String uri = getValue(ConnectorsConfig.CATALOG_URI);
         if (!uri.startsWith("http://") && !uri.startsWith("https://")) {
             throw createError(ConnectorsConfig.CATALOG_URI, "an HTTP or HTTPS URL");
@@ -192,7 +200,8 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 storage,
                 footers,
                 null,
-                mountChecks);
+                mountChecks,
+                peers);
     }
 
     private CatalogCalls createCalls(List<ConfigKey<String>> secretKeys) {

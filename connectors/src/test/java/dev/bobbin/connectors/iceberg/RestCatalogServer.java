@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToIntFunction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.rest.RESTCatalogAdapter;
@@ -42,6 +43,7 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicBoolean holdsNextChange = new AtomicBoolean();
     private volatile HttpRequest heldRequest;
     private final AtomicInteger misroutedCount = new AtomicInteger();
+    private volatile ToIntFunction<String> readStatus = _ -> 0;
     private final AtomicInteger purgeCount = new AtomicInteger();
 
     public RestCatalogServer(Path database, Path warehouse) throws Exception {
@@ -103,6 +105,11 @@ public final class RestCatalogServer implements AutoCloseable {
         misroutedCount.set(count);
     }
 
+    /** Calls {@code status} with the path of each GET request, and answers with its result unless that is 0. */
+    public void interceptReads(ToIntFunction<String> status) {
+        readStatus = status;
+    }
+
     public int getPurgeCount() {
         return purgeCount.get();
     }
@@ -140,6 +147,11 @@ public final class RestCatalogServer implements AutoCloseable {
             if (remainingCount > 0) {
                 response.setStatus(HttpServletResponse.SC_NOT_FOUND);
                 response.getWriter().print(remainingCount % 2 == 0 ? "no route" : "");
+                return;
+            }
+            int injectedStatus = request.getMethod().equals("GET") ? readStatus.applyAsInt(request.getRequestURI()) : 0;
+            if (injectedStatus != 0) {
+                response.setStatus(injectedStatus);
                 return;
             }
             if (!Set.of("GET", "HEAD").contains(request.getMethod())) {

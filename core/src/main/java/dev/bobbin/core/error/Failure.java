@@ -38,4 +38,8 @@ public record Failure(
     public boolean hasCode(ErrorCode code) {
         return name.equals(code.name());
     }
+
+    public Failure withMessage(String newMessage) {
+        return new Failure(name, number, type, retryable, newMessage, location);
+    }
 }

@@ -63,9 +63,7 @@ final class TableStatements {
         List<Column> columns = NewColumns.nameColumns(rows, node.getColumnAliases(), node);
         TableDefinition definition = TableProperties.createDefinition(
                 TableDefinition.ofColumns(columns).columns(), node.getComment(), node.getProperties(), context);
-        // Success must mean that the rows are there, so a table that appears while they are written is an error.
-        WritePlan write = beginCreate(
-                target, definition, mode == SaveMode.IGNORE && node.isWithData() ? SaveMode.FAIL : mode, targets);
+        WritePlan write = beginCreate(target, definition, mode, targets);
         WritePlanner planner = WritePlanner.of(write, CREATE_TABLE, true, context);
         return node.isWithData() ? planner.planAppend(rows) : new PlannedStatement.Change(planner.change());
     }

@@ -105,6 +105,7 @@ public record CatalogBackup(PointerStore store, FileStorage storage, Warehouse w
         storage.cleanDirectory(
                 directory.toString(), files.stream().map(Path::toString).collect(Collectors.toSet()));
         checkpoint.writer().accept(Files.createDirectories(directory));
+        warehouse.recordOrigin(directory);
         Path external = directory.resolve(RelationCopier.EXTERNAL_DIRECTORY);
         return new Summary(
                 checkpoint.pointers().size(),

@@ -31,11 +31,13 @@ import dev.bobbin.connectors.iceberg.commit.ChangePayload;
 import dev.bobbin.connectors.iceberg.commit.ClientCommits;
 import dev.bobbin.connectors.iceberg.commit.Committer;
 import dev.bobbin.connectors.iceberg.commit.FileCleaner;
+import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.connectors.iceberg.schema.IcebergViews;
 import dev.bobbin.connectors.iceberg.schema.PartitionFields;
@@ -59,6 +61,7 @@ import dev.bobbin.connectors.write.TableWriter;
 import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.connectors.write.WritePlan;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.plan.expression.Expression;
@@ -83,6 +86,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     private static final Logger LOG = LoggerFactory.getLogger(WritableIcebergCatalog.class);
 
     private final WriteVisibility visibility;
+    private final PeerCatalogs peers;
 
     /** @param root the catalog's configured location, if it has one */
     public WritableIcebergCatalog(
@@ -91,9 +95,16 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
             FileStorage storage,
             FooterCache footers,
             @Nullable String root,
-            MountChecks mountChecks) {
+            MountChecks mountChecks,
+            PeerCatalogs peers) {
         super(calls, metastore, storage, footers);
         visibility = new WriteVisibility(storage, root, mountChecks);
+        this.peers = peers;
+    }
+
+    /** Lists the tables and views for a peer catalog. It does not wait for the end of an outage. */
+    public List<RelationSummary> listRelationSummaries() {
+        return calls.callOnce("list its tables and views", () -> metastore.get().listRelations());
     }
 
     @Override
@@ -460,12 +471,29 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         }
         ChangeOutcome outcome = requireNonNull(outcomes.get(change.idempotencyKey()));
         if (outcome.rejection() != null) {
-            return new CommitResult.Rejected(new BobbinException(outcome.rejection(), null));
+            return new CommitResult.Rejected(
+                    new BobbinException(addCompletedDrops(outcome.rejection(), steps, outcomes), null));
         }
         List<String> warnings = calls.call(
-                "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage));
+                "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage, peers));
         warnings.forEach(warning -> LOG.warn("{}: {}", change.target(), warning));
         return new CommitResult.Committed(outcome.rowCount(), warnings);
+    }
+
+    /** The drops of a schema's tables and views stay committed if the drop of the schema is rejected. */
+    private static Failure addCompletedDrops(
+            Failure rejection, Map<String, CatalogChange> steps, Map<String, ChangeOutcome> outcomes) {
+        List<String> names = steps.entrySet().stream()
+                .filter(step -> requireNonNull(outcomes.get(step.getKey())).rejection() == null)
+                .map(step -> step.getValue() instanceof DropDamagedRelation damaged
+                        ? damaged.pointer().name()
+                        : ((MoveRelation) step.getValue()).name())
+                .map(QualifiedName::toString)
+                .toList();
+        return names.isEmpty()
+                ? rejection
+                : rejection.withMessage("%s. The statement has dropped %d of its tables and views: %s"
+                        .formatted(rejection.message(), names.size(), String.join(", ", names)));
     }
 
     /** Without a ledger, the clean-up knows only the statement's outcome, and not that of each table of a schema. */
@@ -474,7 +502,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
             try {
                 calls.run(
                         "delete the files of " + move.name(),
-                        () -> new FileCleaner(connected, storage).purgeFiles(key, move, true));
+                        () -> new FileCleaner(connected, storage, peers).purgeFiles(key, move, true));
             } catch (BobbinException e) {
                 LOG.warn("Leaving the files of {} to the clean-up: {}", move.name(), e.getMessage());
             }
@@ -520,7 +548,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 .getSteps(change.idempotencyKey())
                 .forEach((key, step) -> calls.run(
                         "remove the unused files of " + change,
-                        () -> new FileCleaner(metastore.get(), storage)
+                        () -> new FileCleaner(metastore.get(), storage, peers)
                                 .cleanUp(key, step, decodeFiles(keptFiles), committed)));
     }
 

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.change;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.storage.FileStorage;
@@ -33,7 +34,7 @@ public sealed interface CatalogChange
      *
      * @return warnings about the files that stay
      */
-    default List<String> deleteFiles(Metastore metastore, FileStorage storage) {
+    default List<String> deleteFiles(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
         return List.of();
     }
 

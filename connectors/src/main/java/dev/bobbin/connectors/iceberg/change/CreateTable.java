@@ -5,7 +5,7 @@ import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
 import dev.bobbin.connectors.write.SaveMode;
-import java.util.Objects;
+import dev.bobbin.core.error.BobbinException;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -33,7 +33,15 @@ public record CreateTable(
             return CommitDecision.NO_EFFECT;
         }
         if (base == null) {
-            CatalogChecks.checkNameAvailable(metastore, table.name());
+            try {
+                CatalogChecks.checkNameAvailable(metastore, table.name());
+            } catch (BobbinException e) {
+                // Another statement can create the table between the two reads of the catalog.
+                if (mode == SaveMode.IGNORE && metastore.findTable(table.name()).isPresent()) {
+                    return CommitDecision.NO_EFFECT;
+                }
+                throw e;
+            }
         }
         TableMetadata empty = TableDefinitions.createMetadata(definition, base, location, ownsLocation);
         boolean sameTable = base == null ? table.uuid() == null : table.matches(base);
@@ -42,9 +50,7 @@ public record CreateTable(
                 || !empty.spec().compatibleWith(layout.getSpec())) {
             throw CatalogChecks.createConflictError(table.name());
         }
-        if (base != null
-                && readsReplacedTable
-                && !Objects.equals(TableIdentity.of(table.name(), base).snapshotId(), table.snapshotId())) {
+        if (base != null && readsReplacedTable && !table.hasSameRows(base)) {
             throw CatalogChecks.createRowConflictError(table.name());
         }
         return attempt.appendFiles(table.name(), base, empty, empty.spec());

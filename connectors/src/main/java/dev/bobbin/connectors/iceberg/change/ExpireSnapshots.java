@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
+import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.NamedTable;
@@ -33,7 +34,7 @@ public record ExpireSnapshots(TableIdentity table, String metadataLocation, long
     }
 
     @Override
-    public List<String> deleteFiles(Metastore metastore, FileStorage storage) {
+    public List<String> deleteFiles(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
         FileIO io = new StorageFileIo(storage);
         TableMetadata start = MetadataFiles.findMetadata(io, metadataLocation).orElse(null);
         if (start == null) {
@@ -49,7 +50,7 @@ public record ExpireSnapshots(TableIdentity table, String metadataLocation, long
                 .allMatch(snapshot -> current.metadata().snapshot(snapshot.snapshotId()) != null)) {
             return List.of();
         }
-        return new DeletionGuard(metastore, storage).deleteExpiredFiles(start, current);
+        return new DeletionGuard(metastore, storage, peers).deleteExpiredFiles(start, current);
     }
 
     /** See {@link RemovedReferences}. In a metastore without a ledger, this must precede {@link #deleteFiles}. */

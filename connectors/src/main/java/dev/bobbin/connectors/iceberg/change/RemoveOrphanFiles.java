@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.change;
 import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
+import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.NamedTable;
@@ -54,7 +55,7 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
 
     /** It reads the listing, the outcomes and the table in this order, so the table shows every write that counts as ended. */
     @Override
-    public List<String> deleteFiles(Metastore metastore, FileStorage storage) {
+    public List<String> deleteFiles(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
         Instant now = Instant.now();
         Map<String, Instant> files = new TreeMap<>();
         table.searchCatalog(metastore).stream()
@@ -85,7 +86,7 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
                                         getProtectionPeriod(file.getKey(), endedKeys)
                                                 .toMillis()))
                                 .isAfter(now));
-        return new DeletionGuard(metastore, storage).deleteOrphanFiles(named, files.keySet());
+        return new DeletionGuard(metastore, storage, peers).deleteOrphanFiles(named, files.keySet());
     }
 
     private static Duration getProtectionPeriod(String location, Set<String> endedKeys) {

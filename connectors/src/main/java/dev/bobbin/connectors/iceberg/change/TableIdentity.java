@@ -6,6 +6,7 @@ import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,19 @@ public record TableIdentity(
                 .count();
         // Format version 1 has no sequence numbers.
         return lastSequenceNumber > 0 && laterCount == current.lastSequenceNumber() - lastSequenceNumber;
+    }
+
+    /** Returns whether it is certain that {@code current} has the rows of the start snapshot, since at most compactions followed it. */
+    boolean hasSameRows(TableMetadata current) {
+        Long id = of(name, current).snapshotId();
+        while (!Objects.equals(id, snapshotId)) {
+            Snapshot snapshot = id == null ? null : current.snapshot(id);
+            if (snapshot == null || !DataOperations.REPLACE.equals(snapshot.operation())) {
+                return false;
+            }
+            id = snapshot.parentId();
+        }
+        return true;
     }
 
     Optional<TableMetadata> findMetadata(Metastore metastore) {

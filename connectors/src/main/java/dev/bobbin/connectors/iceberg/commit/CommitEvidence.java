@@ -139,8 +139,8 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
             }
             boolean isDropped = move.newName() == null
                     && metastore.listRelations().stream()
-                            .noneMatch(
-                                    relation -> relation.isReadable() && Objects.equals(relation.uuid(), move.uuid()));
+                            .noneMatch(relation -> relation.isUnavailable()
+                                    || (relation.isReadable() && Objects.equals(relation.uuid(), move.uuid())));
             return isDropped ? new Effect.Applied(ChangeOutcome.ofDrop(null)) : Effect.Status.UNKNOWN;
         });
     }

@@ -164,7 +164,7 @@ public record Committer(
     private boolean excludeDelayedSwaps(Effect.Pending pending, CommitDecision decision, SentSwaps swaps) {
         if (pending.table() == null) {
             // Only a table that has the name can stop a delayed creation.
-            if (decision.outcome().rejection() != null) {
+            if (!(decision.update() instanceof Update.PutTable put && put.base() == null)) {
                 throw createUnknownError();
             }
             return true;

@@ -9,6 +9,7 @@ import dev.bobbin.connectors.iceberg.change.MoveRelation;
 import dev.bobbin.connectors.iceberg.change.RecentCommits;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
+import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
@@ -32,7 +33,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.LocationUtil;
 
 /** Removes the files that a decided change has made garbage. Every step can be repeated. */
-public record FileCleaner(Metastore metastore, FileStorage storage) {
+public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
     public void cleanUp(String key, CatalogChange change, List<WrittenFile> keptFiles, boolean committed) {
         if (change instanceof SnapshotChange snapshotChange) {
             Optional<ChangeOutcome> recorded =
@@ -165,6 +166,6 @@ public record FileCleaner(Metastore metastore, FileStorage storage) {
     }
 
     private DeletionGuard getGuard() {
-        return new DeletionGuard(metastore, storage);
+        return new DeletionGuard(metastore, storage, peers);
     }
 }

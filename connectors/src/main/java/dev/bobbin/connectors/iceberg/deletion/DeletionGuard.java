@@ -11,6 +11,7 @@ import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.NamedTable;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.connectors.storage.FileStorage;
@@ -41,10 +42,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the files of tables and views. A file is deleted only with proof that it is one table's alone: it was written for
- * that table, the catalog has no other table or view that refers to it, and neither has the table's metadata directory.
+ * that table, the catalog has no other table or view that refers to it, and neither has the table's metadata directory,
+ * and no peer catalog has a registration of the table that refers to it.
  * Every call can be repeated.
  */
-public record DeletionGuard(Metastore metastore, FileStorage storage) {
+public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
     private static final Logger LOG = LoggerFactory.getLogger(DeletionGuard.class);
 
     /** Another engine's file of less than this age may be of a table that it has not committed yet. */
@@ -71,7 +73,15 @@ public record DeletionGuard(Metastore metastore, FileStorage storage) {
         }
         Map<String, String> uuids = directory.readUuids(MetadataDirectory.getHistory(table));
         List<TableMetadata> versions = selectLastVersions(table, directory.readLaterVersions(table));
-        OtherRelations others = new OtherRelations(io, table, metastore.listRelations(), selectForeign(uuids, table));
+        OtherRelations others = new OtherRelations(
+                metastore,
+                io,
+                table,
+                Stream.concat(
+                                metastore.listRelations().stream(),
+                                listPeerRegistrations(table.uuid(), metadataLocation).stream())
+                        .toList(),
+                selectForeign(uuids, table));
         if (others.includesSameTable()
                 || !versions.stream().allMatch(IcebergLocations::allowsDeletion)
                 || (metastore.hasLedger() && versions.stream().anyMatch(version -> isContinuation(version, table)))) {
@@ -104,11 +114,22 @@ public record DeletionGuard(Metastore metastore, FileStorage storage) {
                 .map(ViewMetadata::uuid)
                 .orElse(null);
         String directory = IcebergLocations.getParent(metadataLocation);
-        if (uuid == null
-                || metastore.listRelations().stream()
-                        .anyMatch(other ->
-                                uuid.equals(other.uuid()) || metadataLocation.equals(other.metadataLocation()))) {
+        if (uuid == null) {
             return;
+        }
+        List<RelationSummary> relations = Stream.concat(
+                        metastore.listRelations().stream(), listPeerRegistrations(uuid, metadataLocation).stream())
+                .filter(other -> other.kind() == Kind.VIEW)
+                .toList();
+        if (relations.stream()
+                .anyMatch(other -> uuid.equals(other.uuid()) || metadataLocation.equals(other.metadataLocation()))) {
+            return;
+        }
+        for (RelationSummary other : relations) {
+            if (other.isUnavailable()) {
+                throw createKeptFilesError(
+                        metadataLocation, new OtherRelations.UnreadableException(other.name(), null));
+            }
         }
         Map<String, String> uuids =
                 new MetadataDirectory(storage, listIfPermitted(directory)).readUuids(List.of(metadataLocation));
@@ -200,9 +221,7 @@ public record DeletionGuard(Metastore metastore, FileStorage storage) {
         try {
             used = others.selectUsed(levels.stream().flatMap(Set::stream).collect(Collectors.toSet()));
         } catch (OtherRelations.UnreadableException e) {
-            throw new BobbinException(
-                    ConnectorErrorCode.ICEBERG_CATALOG_ERROR,
-                    "The files of %s are kept, because %s".formatted(metadataLocation, e.getMessage()));
+            throw createKeptFilesError(metadataLocation, e);
         }
         String lastName = IcebergLocations.getFileName(metadataLocation);
         for (Set<String> level : levels.subList(0, levels.size() - 1)) {
@@ -214,12 +233,43 @@ public record DeletionGuard(Metastore metastore, FileStorage storage) {
         deleteFiles(Sets.difference(levels.getLast(), used));
     }
 
+    private static BobbinException createKeptFilesError(
+            String metadataLocation, OtherRelations.UnreadableException cause) {
+        return new BobbinException(
+                ConnectorErrorCode.ICEBERG_CATALOG_ERROR,
+                "The files of %s are kept, because %s".formatted(metadataLocation, cause.getMessage()));
+    }
+
     private OtherRelations findOtherRelations(NamedTable table, Map<String, String> foreignUuids) {
         List<RelationSummary> relations = metastore.listRelations().stream()
                 .filter(relation -> !relation.name().equals(table.name())
                         || !Objects.equals(relation.uuid(), table.metadata().uuid()))
                 .toList();
-        return new OtherRelations(new StorageFileIo(storage), table.metadata(), relations, foreignUuids);
+        List<RelationSummary> registrations;
+        try {
+            registrations = listPeerRegistrations(
+                    table.metadata().uuid(), table.metadata().metadataFileLocation());
+        } catch (BobbinException e) {
+            throw new OtherRelations.UnreadableException("another catalog", e);
+        }
+        return new OtherRelations(
+                metastore,
+                new StorageFileIo(storage),
+                table.metadata(),
+                Stream.concat(relations.stream(), registrations.stream()).toList(),
+                foreignUuids);
+    }
+
+    /** An unreadable entry has no UUID, so it counts as a registration if it is unavailable or its metadata file is in the same directory. */
+    private List<RelationSummary> listPeerRegistrations(@Nullable String uuid, String metadataLocation) {
+        String directory = IcebergLocations.getParent(metadataLocation);
+        return peers.listRelations().stream()
+                .filter(relation -> relation.uuid() == null
+                        ? relation.isUnavailable()
+                                || relation.directories().stream()
+                                        .anyMatch(other -> IcebergLocations.isInside(other, directory))
+                        : relation.uuid().equals(uuid))
+                .toList();
     }
 
     private static void addOwnFiles(List<Set<String>> levels, TableFiles files, FileIO io) {

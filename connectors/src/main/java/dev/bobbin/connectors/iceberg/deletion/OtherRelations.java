@@ -3,19 +3,21 @@ package dev.bobbin.connectors.iceberg.deletion;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.core.error.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -36,7 +38,10 @@ final class OtherRelations {
         }
     }
 
+    private static final int MAX_RELOAD_COUNT = 3;
+
     private final RealLocations realLocations = new RealLocations();
+    private final Metastore metastore;
     private final FileIO io;
     private final TableMetadata table;
     private final List<RelationSummary> neighbors = new ArrayList<>();
@@ -47,14 +52,23 @@ final class OtherRelations {
      * @param relations those of the catalog, without the table's own entry
      * @param foreignUuids by location, of the metadata files of other tables and views in the table's metadata directory
      */
-    OtherRelations(FileIO io, TableMetadata table, List<RelationSummary> relations, Map<String, String> foreignUuids) {
+    OtherRelations(
+            Metastore metastore,
+            FileIO io,
+            TableMetadata table,
+            List<RelationSummary> relations,
+            Map<String, String> foreignUuids) {
+        this.metastore = metastore;
         this.io = io;
         this.table = table;
         this.foreignUuids = foreignUuids;
         Set<String> uuids = new HashSet<>(foreignUuids.values());
         Set<String> directories = IcebergLocations.getFileDirectories(table);
         for (RelationSummary relation : relations) {
-            if (hasSameUuid(relation) || uuids.contains(relation.uuid()) || overlaps(relation, directories)) {
+            if (relation.isUnavailable()
+                    || hasSameUuid(relation)
+                    || uuids.contains(relation.uuid())
+                    || overlaps(relation, directories)) {
                 neighbors.add(relation);
             } else if (relation.mayImportFiles()) {
                 importers.add(relation);
@@ -85,13 +99,7 @@ final class OtherRelations {
         Consumer<String> markUsed = location -> used.addAll(candidates.get(realLocations.resolveFile(location)));
         foreignUuids.keySet().forEach(markUsed);
         neighbors.forEach(neighbor -> forEachFile(neighbor, markUsed));
-        for (RelationSummary importer : importers) {
-            // A damaged table in other directories does not block every deletion in the catalog.
-            Optional.ofNullable(importer.metadataLocation())
-                    .flatMap(location -> MetadataFiles.findMetadata(io, location))
-                    .flatMap(metadata -> MetadataFiles.readIfValid(() -> TableFiles.list(metadata, io, true)))
-                    .ifPresent(files -> files.getLevels().forEach(level -> level.forEach(markUsed)));
-        }
+        importers.forEach(importer -> forEachFileOfImporter(importer, markUsed, MAX_RELOAD_COUNT));
         Set<String> unlisted = new TreeSet<>(foreignUuids.values());
         neighbors.stream().map(RelationSummary::uuid).filter(Objects::nonNull).forEach(unlisted::remove);
         unlisted.forEach(uuid -> forEachFileOfUnlisted(uuid, markUsed));
@@ -112,6 +120,36 @@ final class OtherRelations {
                         .forEach(level -> level.forEach(consumer));
             } catch (RuntimeException e) {
                 throw new UnreadableException(relation.name(), e);
+            }
+        }
+    }
+
+    /**
+     * A file can be missing because the importer has expired it since the listing, so the catalog is read again. If the version is still
+     * current then, it is damaged. Such a table in other directories does not block every deletion in the catalog.
+     */
+    private void forEachFileOfImporter(RelationSummary importer, Consumer<String> consumer, int remainingReloadCount) {
+        try {
+            forEachFile(importer, consumer);
+        } catch (UnreadableException e) {
+            if (remainingReloadCount == 0 || Failure.from(e).hasCode(ConnectorErrorCode.STORAGE_ERROR)) {
+                throw e;
+            }
+            List<RelationSummary> versions = metastore.listRelations().stream()
+                    .filter(relation -> relation.isUnavailable()
+                            || (relation.isReadable() && Objects.equals(relation.uuid(), importer.uuid())))
+                    .toList();
+            for (RelationSummary version : versions) {
+                String location = version.metadataLocation();
+                if (version.isUnavailable()) {
+                    throw new UnreadableException(version.name(), null);
+                } else if (location != null && location.equals(importer.metadataLocation())) {
+                    MetadataFiles.findMetadata(io, location)
+                            .flatMap(metadata -> MetadataFiles.readIfValid(() -> TableFiles.list(metadata, io, true)))
+                            .ifPresent(files -> files.getLevels().forEach(level -> level.forEach(consumer)));
+                } else {
+                    forEachFileOfImporter(version, consumer, remainingReloadCount - 1);
+                }
             }
         }
     }

@@ -1,8 +1,10 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import com.google.common.base.Throwables;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.FileStream;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,6 +71,21 @@ public final class MetadataFiles {
                     }
                 })
                 .flatMap(uuid -> uuid);
+    }
+
+    /** Reports a failure of {@code reader} to parse the file as {@code FILE_CORRUPT}, which is not retried like an outage. */
+    static <T> T readOrReportCorruption(String location, Supplier<T> reader) {
+        try {
+            return reader.get();
+        } catch (RuntimeException e) {
+            if (Throwables.getCausalChain(e).stream().anyMatch(BobbinException.class::isInstance)) {
+                throw e;
+            }
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_CORRUPT,
+                    "Metadata file %s is invalid or unsupported: %s".formatted(location, Throwables.getRootCause(e)),
+                    e);
+        }
     }
 
     public static <T> Optional<T> readIfValid(Supplier<T> reader) {

@@ -6,11 +6,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
 import java.util.Locale;
@@ -103,8 +105,12 @@ public final class PointerMetastore implements Metastore {
             summary = pointer.kind() == Kind.TABLE
                     ? RelationSummary.ofTable(pointer.name(), MetadataFiles.readMetadata(files, location))
                     : RelationSummary.ofView(pointer.name(), ViewMetadataParser.read(files, location));
-        } catch (RuntimeException _) {
-            return RelationSummary.ofUnreadable(pointer.name(), pointer.kind(), location);
+        } catch (RuntimeException e) {
+            return RelationSummary.ofUnreadable(
+                    pointer.name(),
+                    pointer.kind(),
+                    location,
+                    Failure.from(e).hasCode(ConnectorErrorCode.STORAGE_ERROR));
         }
         summaries.put(pointer, summary);
         return summary;
@@ -113,13 +119,13 @@ public final class PointerMetastore implements Metastore {
     private TableMetadata readTable(String location) {
         return tables.get(location, _ -> {
             warehouse.checkNotCopied(location, files);
-            return MetadataFiles.readMetadata(files, location);
+            return MetadataFiles.readOrReportCorruption(location, () -> MetadataFiles.readMetadata(files, location));
         });
     }
 
     private ViewMetadata readView(String location) {
         warehouse.checkNotCopied(location, files);
-        return ViewMetadataParser.read(files, location);
+        return MetadataFiles.readOrReportCorruption(location, () -> ViewMetadataParser.read(files, location));
     }
 
     private Optional<String> findMetadataLocation(QualifiedName name, Kind kind) {

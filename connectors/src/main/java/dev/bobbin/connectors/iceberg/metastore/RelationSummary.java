@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The identity of a table or view in a catalog, and where it may have files.
  *
  * @param isReadable false if its metadata could not be loaded; {@code directories} is then incomplete
+ * @param isUnavailable whether it is unreadable because of a failure that may be temporary, so that it may be any table or view
  * @param mayImportFiles whether it may refer to files outside {@code directories}
  * @param viewKey the idempotency key of the change that wrote a view's current version
  */
@@ -19,6 +20,7 @@ public record RelationSummary(
         QualifiedName name,
         Kind kind,
         boolean isReadable,
+        boolean isUnavailable,
         @Nullable String uuid,
         @Nullable String metadataLocation,
         Set<String> directories,
@@ -32,6 +34,7 @@ public record RelationSummary(
                 name,
                 Kind.TABLE,
                 true,
+                false,
                 table.uuid(),
                 table.metadataFileLocation(),
                 directories,
@@ -45,6 +48,7 @@ public record RelationSummary(
                 name,
                 Kind.VIEW,
                 true,
+                false,
                 view.uuid(),
                 view.metadataFileLocation(),
                 getParentDirectories(view.metadataFileLocation()),
@@ -52,9 +56,18 @@ public record RelationSummary(
                 view.properties().get(Metastore.KEY_PROPERTY));
     }
 
-    static RelationSummary ofUnreadable(QualifiedName name, Kind kind, @Nullable String metadataLocation) {
+    static RelationSummary ofUnreadable(
+            QualifiedName name, Kind kind, @Nullable String metadataLocation, boolean isUnavailable) {
         return new RelationSummary(
-                name, kind, false, null, metadataLocation, getParentDirectories(metadataLocation), false, null);
+                name,
+                kind,
+                false,
+                isUnavailable,
+                null,
+                metadataLocation,
+                getParentDirectories(metadataLocation),
+                false,
+                null);
     }
 
     private static Set<String> getParentDirectories(@Nullable String location) {

@@ -19,6 +19,8 @@ import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.exceptions.ServiceFailureException;
 import org.apache.iceberg.exceptions.ServiceUnavailableException;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.view.BaseView;
@@ -107,7 +109,9 @@ record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext co
                     .anyMatch(cause -> cause instanceof SocketException || cause instanceof InterruptedIOException)) {
                 throw e;
             }
-            return Optional.of(RelationSummary.ofUnreadable(name, entry.kind(), null));
+            // The library has no subclass for statuses such as 429, 502 and 504.
+            boolean isUnavailable = e instanceof ServiceFailureException || e.getClass() == RESTException.class;
+            return Optional.of(RelationSummary.ofUnreadable(name, entry.kind(), null, isUnavailable));
         }
     }
 }

@@ -1,11 +1,14 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,16 @@ import org.jspecify.annotations.Nullable;
 public record Warehouse(String keyName, @Nullable String root, boolean holdsAllTables) {
     /** The shortest path of a metadata file below a warehouse is {@code TABLE/metadata/FILE}. */
     private static final int MIN_PATH_DEPTH = 3;
+
+    /** The file in a backup that has the root of the catalog that it was taken from. */
+    private static final String ORIGIN_FILE = "original-location.txt";
+
+    /** Lets a restore of the backup in {@code directory} tell whether it is at the original path. */
+    public void recordOrigin(Path directory) throws IOException {
+        if (root != null && !holdsAllTables) {
+            Files.writeString(directory.resolve(ORIGIN_FILE), root);
+        }
+    }
 
     String getRoot() {
         if (root == null) {
@@ -47,7 +61,9 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
      * on the copy would read, write and delete the original's files.
      */
     public void checkNotCopied(String metadataLocation, FileIO files) {
-        if (root != null && !contains(metadataLocation) && (holdsAllTables || hasCopy(metadataLocation, files))) {
+        if (root != null
+                && !contains(metadataLocation)
+                && (holdsAllTables || hasCopy(metadataLocation, files) || isRelocatedBackup(files))) {
             throw LedgerFormat.createError(
                     "Metadata file " + metadataLocation,
                     "is outside %s=%s, which holds a moved or copied warehouse. A warehouse works only at its original path"
@@ -97,6 +113,19 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
         return IntStream.rangeClosed(1, names.size() - MIN_PATH_DEPTH)
                 .mapToObj(start -> root + "/" + String.join("/", names.subList(start, names.size())))
                 .anyMatch(copy -> files.newInputFile(copy).exists() && !haveSameDirectory(copy, metadataLocation));
+    }
+
+    /** A table outside the root has no copy at a related path, so only the backup's record shows that the catalog is a copy. */
+    private boolean isRelocatedBackup(FileIO files) {
+        InputFile file = files.newInputFile(root + "/" + ORIGIN_FILE);
+        if (!file.exists()) {
+            return false;
+        }
+        try (InputStream input = file.newStream()) {
+            return !contains(new String(input.readAllBytes(), UTF_8) + "/" + ORIGIN_FILE);
+        } catch (IOException e) {
+            throw FileStorage.createError("read", file.location(), e);
+        }
     }
 
     /** The files themselves may be hard links, as in a copy by {@code cp -l}. */

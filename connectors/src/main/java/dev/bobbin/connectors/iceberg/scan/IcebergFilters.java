@@ -31,6 +31,7 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /** Translates filters into Iceberg expressions, which prune manifests and files. */
 public record IcebergFilters(Types.StructType schema, List<Column> columns, ZoneId sessionZone) {
@@ -76,12 +77,12 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
                                 && negated.name().equals(Operators.IS_NULL)
                         ? findName(negated.arguments().getFirst()).map(Expressions::notNull)
                         : Optional.empty();
-            default -> translateComparison(call);
+            default -> translateComparison(call, fallback);
         };
         return translated.orElse(fallback);
     }
 
-    private Optional<Expression> translateComparison(Call call) {
+    private Optional<Expression> translateComparison(Call call, Expression fallback) {
         Operation operation = COMPARISONS.get(call.name());
         if (operation == null) {
             return Optional.empty();
@@ -103,7 +104,7 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
                 .map(name -> createComparison(oriented, name, values))
                 .or(() -> findTruncatedTimestamp(arguments.getFirst())
                         .flatMap(name -> compareDays(oriented, name, values)))
-                .or(() -> compareLocalTimes(oriented, arguments.getFirst(), values));
+                .or(() -> compareLocalTimes(oriented, arguments.getFirst(), values, fallback));
     }
 
     /** Returns the column of {@code CAST(column AS date)} or {@code date(column)}, if it is a timestamp without a zone. */
@@ -118,7 +119,10 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
 
     /** Translates the comparison of a date or a timestamp without a zone with an instant, which casts the column in the session's zone. */
     private Optional<Expression> compareLocalTimes(
-            Operation operation, dev.bobbin.plan.expression.Expression operand, List<Object> instants) {
+            Operation operation,
+            dev.bobbin.plan.expression.Expression operand,
+            List<Object> instants,
+            Expression fallback) {
         if (!(operand instanceof Call cast
                 && cast.name().equals(Operators.CAST)
                 && cast.type() instanceof TimestampType target
@@ -133,10 +137,13 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
         List<Object> localTimes = new ArrayList<>();
         for (Object micros : instants) {
             Instant instant = Instant.EPOCH.plus((long) micros, ChronoUnit.MICROS);
-            // Near a change of the offset, the cast does not preserve order.
-            ZoneOffsetTransition transition = sessionZone.getRules().nextTransition(instant.minus(TRANSITION_MARGIN));
-            if (transition != null && transition.getInstant().isBefore(instant.plus(TRANSITION_MARGIN))) {
-                return Optional.empty();
+            ZoneOffsetTransition transition = findAdjacentTransition(instant);
+            if (transition != null) {
+                return instants.size() > 1
+                        ? Optional.empty()
+                        : findName(cast.arguments().getFirst())
+                                .map(name -> compareAtTransition(
+                                        operation, name, (long) micros, microsPerUnit, transition, fallback));
             }
             long localMicros = (long) micros
                     + TimeUnit.SECONDS.toMicros(
@@ -149,6 +156,50 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
             localTimes.add(Math.ceilDiv(localMicros, microsPerUnit));
         }
         return findName(cast.arguments().getFirst()).map(name -> createComparison(operation, name, localTimes));
+    }
+
+    /** Returns the change of the offset that is at most its own length away from {@code instant}. There the cast does not preserve order. */
+    private @Nullable ZoneOffsetTransition findAdjacentTransition(Instant instant) {
+        ZoneOffsetTransition transition = sessionZone.getRules().nextTransition(instant.minus(TRANSITION_MARGIN));
+        while (transition != null && transition.getInstant().isBefore(instant.plus(TRANSITION_MARGIN))) {
+            if (Duration.between(instant, transition.getInstant())
+                            .abs()
+                            .compareTo(transition.getDuration().abs())
+                    <= 0) {
+                return transition;
+            }
+            transition = sessionZone.getRules().nextTransition(transition.getInstant());
+        }
+        return null;
+    }
+
+    /** Only the local times between those of {@code epochMicros} under the two offsets are undecided, and get {@code fallback}. */
+    private static Expression compareAtTransition(
+            Operation operation,
+            String name,
+            long epochMicros,
+            long microsPerUnit,
+            ZoneOffsetTransition transition,
+            Expression fallback) {
+        long offsetBeforeMicros =
+                TimeUnit.SECONDS.toMicros(transition.getOffsetBefore().getTotalSeconds());
+        long offsetAfterMicros =
+                TimeUnit.SECONDS.toMicros(transition.getOffsetAfter().getTotalSeconds());
+        long lowerBound = Math.ceilDiv(epochMicros + Math.min(offsetBeforeMicros, offsetAfterMicros), microsPerUnit);
+        long upperBound = Math.floorDiv(epochMicros + Math.max(offsetBeforeMicros, offsetAfterMicros), microsPerUnit);
+        Expression earlier = Expressions.lessThan(name, lowerBound);
+        Expression later = Expressions.greaterThan(name, upperBound);
+        Expression matching = switch (operation) {
+            case LT, LT_EQ -> earlier;
+            case GT, GT_EQ -> later;
+            case NOT_EQ -> Expressions.or(earlier, later);
+            default -> Expressions.alwaysFalse();
+        };
+        Expression undecided = Expressions.and(
+                fallback,
+                Expressions.greaterThanOrEqual(name, lowerBound),
+                Expressions.lessThanOrEqual(name, upperBound));
+        return Expressions.and(Expressions.notNull(name), Expressions.or(matching, undecided));
     }
 
     /** In Iceberg, NULL is less than every value and unequal to it. */

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.scan;
 
 import dev.bobbin.connectors.HiddenColumns;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.MappedName;
 import dev.bobbin.connectors.iceberg.RowLineage;
 import dev.bobbin.connectors.parquet.ParquetFooter;
 import dev.bobbin.core.type.Column;
@@ -39,7 +40,8 @@ public record SnapshotDescriptor(
         String schemaJson,
         String otherFieldsJson,
         List<String> specJsons,
-        @Nullable String nameMappingJson) {
+        @Nullable String nameMappingJson,
+        List<MappedName> mappedNames) {
     public static SnapshotDescriptor ofCurrent(TableMetadata table) {
         return of(table, table.currentSnapshot(), table.schema());
     }
@@ -63,7 +65,8 @@ public record SnapshotDescriptor(
                 SchemaParser.toJson(schema),
                 SchemaParser.toJson(new Schema(List.copyOf(otherFields.values()))),
                 table.specs().stream().map(PartitionSpecParser::toJson).toList(),
-                table.properties().get(TableProperties.DEFAULT_NAME_MAPPING));
+                table.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
+                MappedName.listAll(table));
     }
 
     public Schema getSchema() {
@@ -95,16 +98,17 @@ public record SnapshotDescriptor(
                 .orElseThrow(() -> IcebergTypes.createUnsupportedError("equality deletes on nested fields"));
     }
 
-    FieldBinder createBinder(
-            ParquetFooter footer,
-            IntFunction<Optional<Value>> partitionValues,
-            IcebergSplit.@Nullable Lineage lineage) {
+    FieldBinder createBinder(ParquetFooter footer, IntFunction<Optional<Value>> partitionValues, IcebergSplit split) {
         return new FieldBinder(
                 footer.schema(),
                 nameMappingJson == null
                         ? null
-                        : NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
+                        : MappedName.removeNames(
+                                NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
+                                mappedNames.stream()
+                                        .filter(name -> split.sequenceNumber() <= name.lastSequenceNumber())
+                                        .toList()),
                 partitionValues,
-                lineage);
+                split.lineage());
     }
 }

@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
@@ -50,6 +52,7 @@ final class SplitPlanner {
             splits.add(new IcebergSplit(
                     entry,
                     getImportId(file),
+                    requireNonNullElse(file.dataSequenceNumber(), 0L),
                     splits.isEmpty() ? 0 : splits.getLast().end(),
                     end,
                     partitionValues,

@@ -101,7 +101,7 @@ public final class SplitReader {
                         ? Optional.ofNullable(
                                 readPartitionValues(snapshot, split.file()).get(id))
                         : split.findConstant(id),
-                split.lineage());
+                split);
     }
 
     /** Only an imported file, which lacks its partition columns, needs this. */

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.TableDefinition;
@@ -108,6 +109,25 @@ class CatalogBackupTest {
     }
 
     @Test
+    void aTableOutsideTheLocationWorksOnlyInARestoreAtTheOriginalPath(@TempDir Path otherLocation) throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no table outside its location");
+        Lakehouse other = Lakehouse.connect(
+                Map.of("type", type, "location", otherLocation.toString(), "uri", properties.get("uri")));
+        other.execute(other.prepareCreate("outside", DEFINITION, SaveMode.FAIL, createRows(1)));
+        copyWhile();
+        String copyUri = "jdbc:sqlite:" + target.resolveSibling("copy.db");
+        restoreRows(copyUri, target);
+        Lakehouse copy = Lakehouse.connect(Map.of("type", type, "location", target.toString(), "uri", copyUri));
+
+        for (String table : List.of("t", QUOTED_NAME, "outside")) {
+            copy.execute(copy.prepareDrop(table));
+        }
+
+        assertThat(lake.readRows("outside")).hasSize(1);
+        assertThat(restoreBackup().readRows("outside")).hasSize(1);
+    }
+
+    @Test
     void refusesAnEmptyMountPoint() throws IOException {
         PathUtils.deleteDirectory(warehouse);
         Files.createDirectory(warehouse);
@@ -138,12 +158,16 @@ class CatalogBackupTest {
         PathUtils.deleteDirectory(warehouse);
         Files.move(target, warehouse);
         if (type.equals("iceberg-jdbc")) {
-            try (Connection connection = DriverManager.getConnection(properties.get("uri"));
-                    Statement statement = connection.createStatement()) {
-                statement.executeUpdate(Files.readString(warehouse.resolve("catalog-rows.sql")));
-            }
+            restoreRows(properties.get("uri"), warehouse);
         }
         return Lakehouse.connect(properties);
+    }
+
+    private static void restoreRows(String uri, Path backup) throws IOException, SQLException {
+        try (Connection connection = DriverManager.getConnection(uri);
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate(Files.readString(backup.resolve("catalog-rows.sql")));
+        }
     }
 
     private static List<List<Value>> createRows(long... ids) {

@@ -17,7 +17,9 @@ import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -38,6 +40,43 @@ class SchemaHistoryTest extends SharedTableFixture {
         append("SELECT 2 AS id, 'b' AS title, 'c' AS added", "{}", "");
         assertThat(Scans.readRows(catalog, getTable(), "title", "added"))
                 .containsExactly(List.of(Value.of("a"), Value.NULL), List.of(Value.of("b"), Value.of("c")));
+    }
+
+    @Test
+    void aNewNameDoesNotSelectAnUnmappedColumnOfAnEarlierFile() throws IOException {
+        importFirstFile();
+        append("SELECT 2 AS id, 'b' AS name, 'unrelated' AS title", "{}", "");
+        append("SELECT 3 AS id, 'unrelated' AS title, 'unrelated' AS added", "{}", "");
+
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        addColumn("added");
+        assertThat(Scans.readRows(catalog, getTable(), "title", "added"))
+                .containsExactlyInAnyOrder(
+                        List.of(Value.of("a"), Value.NULL),
+                        List.of(Value.of("b"), Value.NULL),
+                        List.of(Value.NULL, Value.NULL));
+
+        alter(new TableAlteration.RenameColumn(List.of("title"), "name", false));
+        assertThat(Scans.readRows(catalog, getTable(), "name"))
+                .containsExactlyInAnyOrder(List.of(Value.of("a")), List.of(Value.of("b")), List.of(Value.NULL));
+    }
+
+    @Test
+    @ExpectedFailure("rename-over-imported-column-in-version-1")
+    void aNewNameDoesNotSelectAnUnmappedColumnInFormatVersion1() throws IOException {
+        writer.dropTable(TableIdentifier.of("s", "t"), false);
+        table = writer.createTable(
+                TableIdentifier.of("s", "t"),
+                SCHEMA,
+                PartitionSpec.unpartitioned(),
+                Map.of(TableProperties.FORMAT_VERSION, "1"));
+        importFirstFile();
+        append("SELECT 2 AS id, 'unrelated' AS title", "{}", "");
+
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+
+        assertThat(Scans.readRows(catalog, getTable(), "title"))
+                .containsExactlyInAnyOrder(List.of(Value.of("a")), List.of(Value.NULL));
     }
 
     @Test

@@ -12,6 +12,12 @@ import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
+import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
+import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
+import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
+import dev.bobbin.connectors.iceberg.metastore.Warehouse;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
@@ -39,6 +45,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.eclipse.jetty.http.HttpStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +102,60 @@ class FileOwnershipTest extends CatalogFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void expiryAndDropKeepImportedFiles(boolean deletesFromImporter) {
+        createImporter();
+        String emptied = deletesFromImporter ? "copy" : "t";
+        first.execute(first.prepareDelete(emptied, Expression.TRUE));
+
+        assertThat(expireSnapshots(emptied)).singleElement().asString().startsWith("Kept 4 of the files");
+        first.execute(first.prepareDrop(emptied));
+
+        assertRows(deletesFromImporter ? "t" : "copy", 0, 4);
+    }
+
+    @Test
+    void dropKeepsTheFilesOfAnImporterThatExpiresSnapshotsAfterTheListing() {
+        assumeTrue(server == null, "The drop of a REST table deletes its files at once");
+        createImporter();
+        String location = getMetadata("t").metadataFileLocation();
+        first.commit(first.prepareDrop("t"), LEADER);
+        Metastore current = new PointerMetastore(
+                new JdbcPointerStore("lake", "jdbc:sqlite:" + root.resolve("catalog.db"), Map.of()),
+                new StorageFileIo(new LocalStorage()),
+                new Warehouse("location", warehouse.toString(), false));
+        PeerCatalogs maintenanceAfterListing = () -> {
+            second.execute(second.prepareInsert("copy", createRows(4, 5)));
+            second.execute(prepareFullExpiry("copy"));
+            return List.of();
+        };
+
+        new DeletionGuard(current, new LocalStorage(), maintenanceAfterListing).purgeTable(location, null);
+
+        assertRows("copy", 0, 5);
+        assertThat(Path.of(location)).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void dropKeepsTheFilesOfATableThatIsUnavailable(boolean isImporter) {
+        assumeTrue(server != null, "Only a REST catalog loads the table for its client");
+        if (isImporter) {
+            createImporter();
+        } else {
+            useCatalogAsOtherEngine(
+                    other -> other.registerTable(COPY, getMetadata("t").metadataFileLocation()));
+        }
+        Write drop = first.prepareDrop("t");
+        // The library does not retry this status.
+        server.interceptReads(path -> path.endsWith("/tables/copy") ? HttpStatus.INSUFFICIENT_STORAGE_507 : 0);
+        first.commit(drop, LEADER);
+        server.interceptReads(_ -> 0);
+
+        first.catalog().cleanUp(drop.handle(), List.of(), true);
+
+        assertRows("copy", 0, 4);
+    }
+
+    private void createImporter() {
         useCatalogAsOtherEngine(other -> {
             Table source = other.loadTable(TableIdentifier.of("s", "t"));
             Table importer = other.createTable(
@@ -108,13 +169,6 @@ class FileOwnershipTest extends CatalogFixture {
             source.newScan().planFiles().forEach(task -> append.appendFile(task.file()));
             append.commit();
         });
-        String emptied = deletesFromImporter ? "copy" : "t";
-        first.execute(first.prepareDelete(emptied, Expression.TRUE));
-
-        assertThat(expireSnapshots(emptied)).singleElement().asString().startsWith("Kept 4 of the files");
-        first.execute(first.prepareDrop(emptied));
-
-        assertRows(deletesFromImporter ? "t" : "copy", 0, 4);
     }
 
     @Test

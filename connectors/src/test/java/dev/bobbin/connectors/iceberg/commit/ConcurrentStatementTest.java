@@ -1,0 +1,104 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.write.CommitResult;
+import dev.bobbin.connectors.write.SaveMode;
+import dev.bobbin.testing.ExpectedFailure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements that another statement overtakes between their planning and their commit. */
+@ParameterizedClass
+@ValueSource(strings = {"iceberg", "iceberg-jdbc", "iceberg-rest"})
+class ConcurrentStatementTest extends CatalogFixture {
+    ConcurrentStatementTest(String type) {
+        super(type);
+    }
+
+    @Test
+    void replacementToleratesACompactionOfItsSource() {
+        first.execute(first.prepareInsert("t", createRows(0, 4)));
+        Write replacement = first.prepareRewrite("t", DEFINITION, first.getTable("t"));
+        second.execute(second.prepareOptimize("t"));
+        assertThat(getMetadata("t").currentSnapshot().operation()).isEqualTo("replace");
+
+        assertThat(first.execute(replacement)).isEqualTo(8);
+        assertThat(second.readRows("t")).hasSize(8);
+    }
+
+    @Test
+    void replacementConflictsWithAnInsertBeforeACompaction() {
+        Write replacement = first.prepareRewrite("t", DEFINITION, first.getTable("t"));
+        second.execute(second.prepareInsert("t", createRows(0, 4)));
+        second.execute(second.prepareOptimize("t"));
+
+        assertThatThrownBy(() -> first.execute(replacement)).hasMessageContaining("changed rows");
+    }
+
+    @Test
+    void creationWithIfNotExistsToleratesAWinnerDuringItsSwap() {
+        Write loser = first.prepareCreate("u", DEFINITION, SaveMode.IGNORE, createRows(0, 1));
+
+        CommitResult result = first.commit(
+                loser,
+                pauseOnce(() ->
+                        second.execute(second.prepareCreate("u", DEFINITION, SaveMode.IGNORE, createRows(1, 3)))));
+        first.catalog().cleanUp(loser.handle(), loser.files(), true);
+
+        assertThat(result).isEqualTo(new CommitResult.Committed(0, List.of()));
+        assertRows("u", 1, 3);
+    }
+
+    @Test
+    void rejectedDropOfASchemaNamesTheDroppedTables() {
+        assertThat(dropSchemaAfterACreation()).hasMessageEndingWith("has dropped 1 of its tables and views: s.t");
+    }
+
+    @Test
+    @ExpectedFailure("drop-schema-cascade-not-atomic")
+    void rejectedDropOfASchemaKeepsItsTables() {
+        var _ = dropSchemaAfterACreation();
+
+        assertThat(first.catalog().listTables("s")).contains("t");
+    }
+
+    /** The first attempt stops at its fence for good, as after a kill, and the next leader commits and cleans up. */
+    @Test
+    @ExpectedFailure("metadata-of-killed-commit-stays")
+    void cleanUpDeletesTheManifestListOfAKilledAttempt() {
+        Write insert = first.prepareInsert("t", createRows(4, 5));
+        List<Path> manifestLists = new ArrayList<>();
+
+        first.commit(insert, pauseOnce(() -> {
+            second.execute(insert);
+            try {
+                manifestLists.addAll(Lakehouse.listFiles(warehouse, ".avro"));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }));
+
+        assertThat(manifestLists)
+                .filteredOn(path -> path.getFileName().toString().startsWith("snap-"))
+                .hasSize(2);
+    }
+
+    private Throwable dropSchemaAfterACreation() {
+        Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
+        second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        return Objects.requireNonNull(catchThrowable(() -> first.execute(drop)));
+    }
+}

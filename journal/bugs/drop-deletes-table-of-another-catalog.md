@@ -1,0 +1,9 @@
+# DROP deleted the files of a table that another catalog had registered
+
+- **Found by:** The developer of the deletion guard.
+- **Symptom:** After DROP TABLE or `expire_snapshots`, the same table in a second catalog of the cluster lacked its files.
+- **Cause:** The guard listed only the table's own catalog.
+- **Fix:** It also looks for the table's UUID in the cluster's other JDBC and REST catalogs. Catalogs that the cluster does not have, and
+  tables of other catalogs that imported the files, stay invisible.
+- **Cost:** Each deletion lists those catalogs, and no file is deleted while one of them is unavailable.
+- **Test:** `PeerCatalogTest`.
