@@ -31,6 +31,23 @@ class RestKnownIssuesTest extends CatalogFixture {
                 .doesNotContain("was dropped or renamed");
     }
 
+    /** While the table has its temporary name, other statements take both the old and the new name. */
+    @Test
+    @ExpectedFailure("rest-failed-rename-strands-table")
+    void aFailedRenameLeavesTheRowsUnderTheOldName() {
+        Write rename = first.prepareRename("t", "u");
+
+        var _ = catchThrowable(() -> first.commit(rename, () -> {
+            if (!second.catalog().listTables("s").contains("t")) {
+                second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, List.of()));
+                second.execute(second.prepareCreate("t", DEFINITION, SaveMode.IGNORE, List.of()));
+            }
+        }));
+        first.catalog().cleanUp(rename.handle(), List.of(), false);
+
+        assertRows("t", 0, 4);
+    }
+
     @Test
     @ExpectedFailure("rest-commit-markers-stay")
     void cleanUpDeletesTheCommitMarkers() throws IOException {
