@@ -15,27 +15,40 @@ final class FunctionBodyTracker {
     private boolean expectsBody;
     private boolean followsClosingEnd;
     private int blockDepth;
+    private int caseExpressionDepth;
+    /** The parentheses that are open since {@code RETURNS}, as in the names of a row type's fields. */
+    private int returnTypeDepth;
 
     /** @param token in upper case, and not a comment */
     void addToken(String token) {
         if (followsClosingEnd && !CONTROL_KEYWORDS.contains(token)) {
             blockDepth--;
         }
-        followsClosingEnd =
-                blockDepth > 0 && token.equals("END") && (previousToken.equals(";") || previousToken.equals("BEGIN"));
+        followsClosingEnd = startsStatement()
+                && token.equals("END")
+                && (previousToken.equals(";") || previousToken.equals("BEGIN"));
         switch (token) {
             case "FUNCTION" -> hasFunctionKeyword = true;
-            case "RETURNS" -> expectsBody = hasFunctionKeyword && previousToken.equals(")");
-            case "RETURN" -> expectsBody = false;
+            case "RETURNS" -> expectsBody |= hasFunctionKeyword && previousToken.equals(")");
+            case "RETURN" -> expectsBody &= returnTypeDepth > 0;
+            case "(" -> returnTypeDepth += expectsBody ? 1 : 0;
+            case ")" -> returnTypeDepth -= expectsBody ? 1 : 0;
+            case "CASE" ->
+                caseExpressionDepth += blockDepth > 0 && !startsStatement() && !previousToken.equals("END") ? 1 : 0;
+            case "END" -> caseExpressionDepth = Math.max(0, caseExpressionDepth - 1);
             case "BEGIN" -> {
-                if (expectsBody || (blockDepth > 0 && STATEMENT_PREDECESSORS.contains(previousToken))) {
+                if ((expectsBody && returnTypeDepth == 0) || startsStatement()) {
                     blockDepth++;
+                    expectsBody = false;
                 }
-                expectsBody = false;
             }
             default -> {}
         }
         previousToken = token;
+    }
+
+    private boolean startsStatement() {
+        return blockDepth > 0 && caseExpressionDepth == 0 && STATEMENT_PREDECESSORS.contains(previousToken);
     }
 
     boolean isInsideBlock() {

@@ -39,6 +39,8 @@ class StatementSplitterTest {
                 "WITH FUNCTION f(x int) RETURNS int BEGIN DECLARE y int; SET y = CASE x WHEN 1 THEN 2 END; RETURN y; END SELECT f(1)",
                 "with function f() returns int begin if true then begin return 1; end; end if; a: loop leave a; end loop; return 2; end, function g() returns int begin return 3; end select f()",
                 "WITH FUNCTION f(begin int) RETURNS int RETURN begin SELECT begin FROM t",
+                "WITH FUNCTION f(x int) RETURNS ROW(begin int, finish int) RETURN ROW(x, x) SELECT f(1).finish",
+                "WITH FUNCTION f(begin int) RETURNS ROW(begin int) BEGIN RETURN ROW(CASE WHEN true THEN begin ELSE begin END); END SELECT f(1)",
                 "SELECT function, count(*) returns, 1 FROM t",
                 "SELECT begin, returns FROM t"
             })
