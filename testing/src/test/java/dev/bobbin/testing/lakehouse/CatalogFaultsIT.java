@@ -2,6 +2,7 @@ package dev.bobbin.testing.lakehouse;
 
 import static dev.bobbin.testing.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.cli.local.LocalNode;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +36,28 @@ import org.junit.jupiter.api.io.TempDir;
         matches = ".+",
         disabledReason = "PostgreSQL is installed with Python")
 class CatalogFaultsIT {
+    @Test
+    void aStatementWaitsForADatabaseThatRestarts(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                LocalQueryRunner runner = new LocalQueryRunner(CatalogLoader.load(Configuration.of(Map.of(
+                        "catalog.lake.type", "iceberg-jdbc",
+                        "catalog.lake.uri", database.getUrl(),
+                        "catalog.lake.jdbc.user", "bobbin",
+                        "catalog.lake.location", directory.toString(),
+                        "catalog.lake.outage-timeout", "2m"))));
+                ExecutorService client = Executors.newSingleThreadExecutor()) {
+            Session session = Session.of("test", "lake", "s", 0);
+            runner.execute("CREATE SCHEMA s", session);
+            runner.execute("CREATE TABLE t AS SELECT 1 x", session);
+            database.crash();
+            Future<LocalQueryRunner.Result> result = client.submit(() -> runner.execute("TABLE t", session));
+            assertThatThrownBy(() -> result.get(5, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            database.start();
+            assertThat(result.get().rows()).hasSize(1);
+        }
+    }
+
     @Test
     void commitsThroughADatabaseOutageAndReadsLongPartitionValues(
             @TempDir Path directory, @TempDir Path databaseDirectory) throws Exception {

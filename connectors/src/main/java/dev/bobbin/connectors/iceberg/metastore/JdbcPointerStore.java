@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * updates cannot share a transaction with the ledger, and its DROP and RENAME are not conditional on what was read.
  */
 public final class JdbcPointerStore implements PointerStore {
+    /** A SQLSTATE of the class 08, so that a statement waits as for any other outage. */
+    private static final String CONNECTION_CLOSED_STATE = "08003";
 
     private static final String TABLES = "iceberg_tables";
     private static final String LEDGER = "bobbin_commits";
@@ -306,7 +308,8 @@ public final class JdbcPointerStore implements PointerStore {
         try {
             return connections.run(connection -> {
                 if (connection.isClosed()) {
-                    throw new SQLTransientConnectionException("The connection was closed after a failed transaction");
+                    throw new SQLTransientConnectionException(
+                            "The connection was closed after a failed transaction", CONNECTION_CLOSED_STATE);
                 }
                 return action.run(connection);
             });
