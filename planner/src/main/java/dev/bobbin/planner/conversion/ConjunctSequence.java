@@ -16,7 +16,8 @@ final class ConjunctSequence {
 
     /**
      * Sub-queries follow the plain conjuncts, which then filter the domain of a correlation. A conjunct that can reject
-     * ordinary values comes last, and a copy of it that cannot fail drops rows before the sub-queries.
+     * ordinary values comes last, and a copy of it that cannot fail drops rows before the sub-queries. A possible join key
+     * precedes the sub-queries itself, since its copy is no equality and would make each domain a cross product.
      */
     static List<Expression> listConjuncts(Expression predicate) {
         List<Expression> conjuncts = Expressions.splitConjuncts(predicate);
@@ -24,11 +25,19 @@ final class ConjunctSequence {
             return conjuncts;
         }
         Stream<Expression> copies = conjuncts.stream()
-                .filter(conjunct -> !Subqueries.containsSubquery(conjunct) && ExpressionProperties.canDefer(conjunct))
+                .filter(conjunct -> !Subqueries.containsSubquery(conjunct)
+                        && ExpressionProperties.canDefer(conjunct)
+                        && !isJoinKey(conjunct))
                 .map(Calls::acceptFailingRows);
         return Stream.concat(conjuncts.stream(), copies)
-                .sorted(Comparator.comparing(CallProperties::rejectsOrdinaryValues)
-                        .thenComparing(Subqueries::containsSubquery))
+                .sorted(Comparator.comparing((Expression conjunct) ->
+                                CallProperties.rejectsOrdinaryValues(conjunct) && !isJoinKey(conjunct))
+                        .thenComparing(Subqueries::containsSubquery)
+                        .thenComparing(CallProperties::rejectsOrdinaryValues))
                 .toList();
+    }
+
+    private static boolean isJoinKey(Expression conjunct) {
+        return !Subqueries.containsSubquery(conjunct) && ExpressionProperties.canBeJoinKey(conjunct);
     }
 }

@@ -81,6 +81,7 @@ final class DomainBuilder {
                                         && CallProperties.isDeterministic(conjunct)
                                         && !CallProperties.canFailExplicitly(conjunct))
                                 .map(conjunct -> ExpressionProperties.canDefer(conjunct)
+                                                && !ExpressionProperties.canBeJoinKey(conjunct)
                                         ? Calls.acceptFailingRows(conjunct)
                                         : conjunct)
                                 .toList());

@@ -55,6 +55,20 @@ public final class ExpressionProperties {
                 && !CallProperties.canFailExplicitly(conjunct);
     }
 
+    /** Returns whether {@code condition} has, under AND and OR only, an equality whose operands read disjoint sets of columns. */
+    public static boolean canBeJoinKey(Expression condition) {
+        if (Calls.isCall(condition, Operators.AND) || Calls.isCall(condition, Operators.OR)) {
+            return Expressions.getChildren(condition).stream().anyMatch(ExpressionProperties::canBeJoinKey);
+        }
+        return Equality.find(condition)
+                .filter(equality -> {
+                    BitSet leftIds = Expressions.getReferencedColumns(equality.left());
+                    BitSet rightIds = Expressions.getReferencedColumns(equality.right());
+                    return !leftIds.isEmpty() && !rightIds.isEmpty() && !leftIds.intersects(rightIds);
+                })
+                .isPresent();
+    }
+
     /** Like {@link #isMovable}, for a rewrite without which a join can be quadratic. Only an expression that needs a guard prevents it. */
     public static boolean isUnguarded(Expression expression) {
         return CallProperties.isDeterministic(expression) && !CallProperties.needsGuard(expression);

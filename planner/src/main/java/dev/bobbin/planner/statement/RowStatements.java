@@ -1,5 +1,6 @@
 package dev.bobbin.planner.statement;
 
+import com.google.common.collect.Streams;
 import dev.bobbin.connectors.ColumnDefinition;
 import dev.bobbin.connectors.write.RowChange;
 import dev.bobbin.connectors.write.WritePlan;
@@ -7,6 +8,7 @@ import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.planner.analyzer.change.Assignments;
+import dev.bobbin.planner.analyzer.change.FieldOrderChecker;
 import dev.bobbin.planner.analyzer.change.RowChangeAnalyzer;
 import dev.bobbin.planner.analyzer.relation.QueryAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
@@ -27,9 +29,6 @@ public final class RowStatements {
     static PlannedStatement planInsert(Insert node, AnalysisContext context) {
         ChangeTargets targets = new ChangeTargets(node, context);
         Target target = targets.resolveExistingTable(node.getTable(), "Inserting into");
-        context.setTargetColumns(() -> context.getResolver().getDefinition(target.name(), node).columns().stream()
-                .map(ColumnDefinition::toColumn)
-                .toList());
         Relation rows = QueryAnalyzer.analyzeQuery(node.getQuery(), context);
         WritePlan write =
                 targets.begin(key -> target.catalog().beginInsert(key, target.getSchema(), target.getTable()));
@@ -38,6 +37,11 @@ public final class RowStatements {
                 rows.getTypes(),
                 write.columns().stream().map(ColumnDefinition::toColumn).toList(),
                 node);
+        Streams.forEachPair(
+                rows.getSymbols().stream(),
+                targetColumns.stream(),
+                (symbol, index) -> FieldOrderChecker.checkValue(
+                        symbol, rows.node(), write.columns().get(index).toColumn(), node, context));
         return WritePlanner.of(write, "INSERT", true, context).planAppend(rows, targetColumns);
     }
 

@@ -116,6 +116,34 @@ class GuardedExpressionTest {
                 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "refs a JOIN refs b ON %s WHERE b.id > (SELECT avg(id) FROM orders o WHERE o.id BETWEEN a.kind AND b.amount)",
+                "refs a, refs b WHERE %s AND b.id > (SELECT avg(id) FROM orders o WHERE o.id BETWEEN a.kind AND b.amount)",
+                "refs a, refs b WHERE %s AND b.id > (SELECT avg(id / (a.kind + 1)) FROM orders o WHERE o.id = a.kind)",
+                "refs a LEFT JOIN refs b ON %s AND EXISTS (SELECT 1 FROM refs c WHERE c.id = a.id AND c.kind = b.kind)"
+            })
+    void joinKeyThatCanFailIsAHashKeyInTheDomainOfACorrelation(String from) {
+        for (String key : List.of("a.id = CAST(b.text AS bigint)", "CAST(a.id AS varchar(9)) = b.text")) {
+            assertThat(ENGINE.execute("EXPLAIN SELECT count(b.id) FROM " + from.formatted(key))
+                            .rows()
+                            .getFirst()
+                            .toString())
+                    .contains("HashJoin")
+                    .doesNotContain("try(");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("equality-in-correlation-domain")
+    void equalityInTheDomainOfACorrelationIsNotEvaluatedForDroppedRows() {
+        assertValue(
+                "SELECT sum((SELECT count(*) FROM orders o WHERE o.id < r.divisor)) FROM %s WHERE CAST(text AS bigint) = r.id"
+                        .formatted(ORDER_REFS),
+                500);
+    }
+
     @Test
     void conditionThatCanFailStillGuardsASubquery() {
         assertValue(

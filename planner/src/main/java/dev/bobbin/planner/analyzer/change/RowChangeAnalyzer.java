@@ -60,7 +60,6 @@ public final class RowChangeAnalyzer {
         table = context.findTable(name, null, statement)
                 .orElseThrow(() -> context.getResolver().createNotFoundError(name, statement, List.of()));
         target = RelationAnalyzer.scanTable(name, table, context);
-        context.setTargetColumns(table::getColumns);
     }
 
     public Table getTable() {
@@ -95,6 +94,7 @@ public final class RowChangeAnalyzer {
                 node.getAssignments().stream().map(UpdateAssignment::getName).toList(),
                 node.getAssignments().stream().map(UpdateAssignment::getValue).toList(),
                 Scope.createRoot().withRelation(target),
+                target.node(),
                 node);
         return selectRows(node.getWhere(), createAction(values, true, true));
     }
@@ -138,6 +138,7 @@ public final class RowChangeAnalyzer {
                                             clause.getSetColumns(),
                                             clause.getSetExpressions(),
                                             scope.withRelation(source),
+                                            source.node(),
                                             clause),
                                     false,
                                     true);
@@ -148,6 +149,7 @@ public final class RowChangeAnalyzer {
                                             clause.getSetColumns(),
                                             clause.getSetExpressions(),
                                             scope,
+                                            source.node(),
                                             clause),
                                     true,
                                     true);
@@ -224,6 +226,7 @@ public final class RowChangeAnalyzer {
             List<Identifier> names,
             List<io.trino.sql.tree.Expression> nodes,
             Scope scope,
+            AnalyzedNode input,
             Node clause) {
         List<Expression> assigned =
                 ExpressionAnalyzer.analyzeAll(nodes, ExpressionScope.of(context, scope, "An assigned value"));
@@ -231,6 +234,8 @@ public final class RowChangeAnalyzer {
                 Assignments.resolveTargets(names, Expressions.getTypes(assigned), table.getColumns(), clause);
         List<Expression> values = new ArrayList<>(defaults);
         for (int i = 0; i < columns.size(); i++) {
+            FieldOrderChecker.checkValue(
+                    assigned.get(i), input, table.getColumns().get(columns.get(i)), nodes.get(i), context);
             values.set(
                     columns.get(i),
                     StoredValues.convertValue(

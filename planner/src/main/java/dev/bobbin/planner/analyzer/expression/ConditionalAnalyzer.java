@@ -65,11 +65,8 @@ final class ConditionalAnalyzer {
     }
 
     static Expression analyzeCoalesce(CoalesceExpression node, ExpressionScope scope) {
-        List<Expression> operands = coerceToCommonType(
-                RowAlignment.alignValues(
-                        analyzeAll(node.getOperands(), scope), node, scope.lambdaDepth(), scope.context()),
-                node,
-                "All COALESCE operands");
+        List<Expression> operands =
+                coerceToCommonType(analyzeAll(node.getOperands(), scope), node, "All COALESCE operands");
         return new Call(Operators.COALESCE, operands, operands.getFirst().type());
     }
 
@@ -109,10 +106,7 @@ final class ConditionalAnalyzer {
             ExpressionScope scope) {
         List<Expression> results = new ArrayList<>(analyzeAll(resultNodes, scope));
         results.add(defaultNode.isPresent() ? analyze(defaultNode.get(), scope) : createNull(SimpleType.UNKNOWN));
-        results = coerceToCommonType(
-                RowAlignment.alignValues(results, node, scope.lambdaDepth(), scope.context()),
-                node,
-                "All CASE results");
+        results = coerceToCommonType(results, node, "All CASE results");
         List<Expression> arguments = new ArrayList<>();
         for (int i = 0; i < conditions.size(); i++) {
             arguments.add(conditions.get(i));

@@ -161,6 +161,7 @@ public final class ExpressionAnalyzer {
         if (!FunctionRegistry.canCast(operand.type(), type)) {
             throw createError(TYPE_MISMATCH, node, "Cannot cast %s to %s", operand.type(), type);
         }
+        scope.context().addExplicitCast(operand.type(), type);
         return node.isSafe() && !operand.type().equals(type)
                 ? new Call(Operators.TRY_CAST, List.of(operand), type)
                 : ExpressionFactory.cast(operand, type);
@@ -179,11 +180,8 @@ public final class ExpressionAnalyzer {
     }
 
     private static Expression analyzeArray(Array node, ExpressionScope scope) {
-        List<Expression> elements = ExpressionFactory.coerceToCommonType(
-                RowAlignment.alignValues(
-                        analyzeAll(node.getValues(), scope), node, scope.lambdaDepth(), scope.context()),
-                node,
-                "All ARRAY elements");
+        List<Expression> elements =
+                ExpressionFactory.coerceToCommonType(analyzeAll(node.getValues(), scope), node, "All ARRAY elements");
         Type elementType =
                 elements.isEmpty() ? SimpleType.UNKNOWN : elements.getFirst().type();
         return new Call(Operators.ARRAY, elements, new ArrayType(elementType));

@@ -78,12 +78,34 @@ public final class StoredValues {
         return containsPair(source, target, StoredValues::displacesField);
     }
 
+    public static boolean containsRow(Type type) {
+        return containsPair(type, type, (part, _) -> part instanceof RowType);
+    }
+
+    /** Returns whether coercing {@code source} to {@code coerced} changes the names of a row whose fields {@code column} has in another order. */
+    public static boolean losesFieldOrder(Type source, Type coerced, Type column) {
+        return containsPair(
+                source,
+                coerced,
+                (from, to) -> from instanceof RowType fromRow
+                        && to instanceof RowType toRow
+                        && !listNames(fromRow).equals(listNames(toRow))
+                        && containsPair(
+                                column,
+                                column,
+                                (stored, _) -> stored instanceof RowType storedRow
+                                        && storedRow.fields().size()
+                                                == fromRow.fields().size()
+                                        && (displacesField(from, stored)
+                                                || (displacesField(from, to) && displacesField(to, stored)))));
+    }
+
     /** {@code value} is outside any lambda. */
     public static Expression convertValue(Expression value, Type target) {
         return convertValue(value, target, 0);
     }
 
-    static Expression convertValue(Expression value, Type target, int lambdaDepth) {
+    private static Expression convertValue(Expression value, Type target, int lambdaDepth) {
         if (!containsPair(
                 value.type(), target, (from, to) -> displacesField(from, to) || (from == DOUBLE && to == REAL))) {
             return cast(value, target);
@@ -181,7 +203,7 @@ public final class StoredValues {
                         () -> IntStream.range(0, source.fields().size()).boxed().toList());
     }
 
-    static List<String> listNames(RowType row) {
+    private static List<String> listNames(RowType row) {
         return row.fields().stream()
                 .map(field -> Strings.nullToEmpty(field.name()).toLowerCase(Locale.ROOT))
                 .toList();

@@ -8,14 +8,12 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
-import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
 import dev.bobbin.planner.analyzer.expression.PlanBuilder;
-import dev.bobbin.planner.analyzer.expression.RowAlignment;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Field;
 import dev.bobbin.planner.analyzer.scope.Relation;
@@ -29,7 +27,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** Analyzes UNION, INTERSECT and EXCEPT. */
 final class SetOperationAnalyzer {
@@ -48,7 +45,6 @@ final class SetOperationAnalyzer {
         if (node.getCorresponding().isPresent()) {
             inputs = selectCorrespondingColumns(inputs, node.getCorresponding().get());
         }
-        inputs = alignColumns(inputs, node, context);
         List<Type> types = getCommonTypes(inputs, operator, node);
         if (node.isDistinct() || operator != SetOperator.UNION) {
             types.forEach(type -> ExpressionFactory.checkComparable(type, node, operator.name()));
@@ -74,29 +70,6 @@ final class SetOperationAnalyzer {
             fields.add(Field.of(field.name(), symbols.get(fields.size())));
         }
         return new Relation(new AnalyzedNode.SetOperation(operator, node.isDistinct(), nodes, symbols), fields);
-    }
-
-    /** Applies {@link RowAlignment} to each column. */
-    private static List<Relation> alignColumns(List<Relation> inputs, Node node, AnalysisContext context) {
-        List<List<ColumnReference>> symbols =
-                inputs.stream().map(Relation::getSymbols).toList();
-        int columnCount = symbols.getFirst().size();
-        if (symbols.stream().anyMatch(row -> row.size() != columnCount)) {
-            return inputs;
-        }
-        List<List<Expression>> columns = IntStream.range(0, columnCount)
-                .mapToObj(column -> RowAlignment.alignValues(
-                        symbols.stream().<Expression>map(row -> row.get(column)).toList(), node, 0, context))
-                .toList();
-        return IntStream.range(0, inputs.size())
-                .mapToObj(index -> {
-                    AnalyzedNode aligned = PlanBuilder.project(
-                            inputs.get(index).node(),
-                            columns.stream().map(column -> column.get(index)).toList(),
-                            context);
-                    return inputs.get(index).withSymbols(aligned, aligned.outputs());
-                })
-                .toList();
     }
 
     private static List<Type> getCommonTypes(List<Relation> inputs, SetOperator operator, Node node) {

@@ -3,7 +3,6 @@ package dev.bobbin.planner.analyzer.relation;
 import static dev.bobbin.core.error.StandardErrorCode.TYPE_MISMATCH;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
-import com.google.common.collect.Streams;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
@@ -12,14 +11,12 @@ import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
-import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.ExpressionScope;
 import dev.bobbin.planner.analyzer.expression.PlanBuilder;
-import dev.bobbin.planner.analyzer.expression.RowAlignment;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Field;
 import dev.bobbin.planner.analyzer.scope.Relation;
@@ -38,7 +35,7 @@ final class ValuesAnalyzer {
     static Relation analyzeValues(Values node, Scope scope, AnalysisContext context) {
         context.addRelations(1, node);
         ExpressionScope rowScope = ExpressionScope.of(context, scope, "VALUES clause");
-        List<Expression> values = alignColumns(ExpressionAnalyzer.analyzeAll(node.getRows(), rowScope), node, context);
+        List<Expression> values = ExpressionAnalyzer.analyzeAll(node.getRows(), rowScope);
         Type commonType = values.getFirst().type();
         for (int i = 1; i < values.size(); i++) {
             Type previousType = commonType;
@@ -66,39 +63,6 @@ final class ValuesAnalyzer {
                         ? new AnalyzedNode.Values(symbols, rows)
                         : buildComputedRows(rows, symbols, rowType, context),
                 fields);
-    }
-
-    /** Applies {@link RowAlignment} to each column. The fields of a row constructor are the columns, and keep their order. */
-    private static List<Expression> alignColumns(List<Expression> values, Node node, AnalysisContext context) {
-        int columnCount = Expressions.getChildren(values.getFirst()).size();
-        if (!values.stream()
-                .allMatch(value -> Calls.isCall(value, Operators.ROW)
-                        && Expressions.getChildren(value).size() == columnCount)) {
-            return RowAlignment.alignValues(values, node, 0, context);
-        }
-        List<List<Expression>> columns = IntStream.range(0, columnCount)
-                .mapToObj(column -> RowAlignment.alignValues(
-                        values.stream()
-                                .map(value -> Expressions.getChildren(value).get(column))
-                                .toList(),
-                        node,
-                        0,
-                        context))
-                .toList();
-        return IntStream.range(0, values.size())
-                .<Expression>mapToObj(index -> {
-                    List<Expression> fields =
-                            columns.stream().map(column -> column.get(index)).toList();
-                    return new Call(
-                            Operators.ROW,
-                            fields,
-                            new RowType(Streams.zip(
-                                            ((RowType) values.get(index).type()).fields().stream(),
-                                            fields.stream(),
-                                            (field, value) -> new RowType.Field(field.name(), value.type()))
-                                    .toList()));
-                })
-                .toList();
     }
 
     /** Returns whether {@link #splitRow} would repeat a non-deterministic call for each field. */

@@ -4,13 +4,11 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PARAMETER_USAG
 import static dev.bobbin.planner.syntax.SemanticErrorCode.QUERY_HAS_TOO_MANY_STAGES;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
-import com.google.common.base.Suppliers;
 import dev.bobbin.connectors.Table;
 import dev.bobbin.connectors.TableVersion;
 import dev.bobbin.core.error.Redaction;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.thread.ThreadControl;
-import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
@@ -31,6 +29,7 @@ import io.trino.sql.tree.Query;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +50,7 @@ public final class AnalysisContext {
     private final Map<TableKey, Optional<Table>> tables = new LinkedHashMap<>();
     private final Map<NodeRef<Parameter>, Type> inferredTypes = new HashMap<>();
     private final List<Table> readTables = new ArrayList<>();
-    private Supplier<List<Column>> targetColumns = List::of;
+    private final Set<List<Type>> explicitCasts = new HashSet<>();
     private NameContext names;
     private int symbolCount;
     private int relationCount;
@@ -80,13 +79,13 @@ public final class AnalysisContext {
         return source;
     }
 
-    public void setTargetColumns(Supplier<List<Column>> columns) {
-        targetColumns = Suppliers.memoize(columns::get);
+    public void addExplicitCast(Type source, Type target) {
+        explicitCasts.add(List.of(source, target));
     }
 
-    /** Returns the columns of the table that the statement assigns to, or none inside a view, whose meaning does not depend on them. */
-    public List<Column> getTargetColumns() {
-        return names.enclosingViews().isEmpty() ? targetColumns.get() : List.of();
+    /** Returns whether the statement has a CAST from {@code source} to a different type {@code target}. */
+    public boolean hasExplicitCast(Type source, Type target) {
+        return !source.equals(target) && explicitCasts.contains(List.of(source, target));
     }
 
     public TableResolver getResolver() {
