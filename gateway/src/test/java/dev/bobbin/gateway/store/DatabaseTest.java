@@ -1,5 +1,7 @@
 package dev.bobbin.gateway.store;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,9 +45,10 @@ class DatabaseTest {
         return database.query(sql, row -> row.getLong(1)).getFirst();
     }
 
-    /** Returns the average of the store and its replica. */
-    private long measureDirectoryBytes() {
-        return Stream.of(directory.toFile().listFiles()).mapToLong(File::length).sum() / 2;
+    /** Returns the size of each database in the directory, including its log and shared memory files. */
+    private Map<String, Long> measureDatabaseBytes() {
+        return Stream.of(directory.toFile().listFiles())
+                .collect(groupingBy(file -> file.getName().replaceFirst("-(wal|shm)$", ""), summingLong(File::length)));
     }
 
     @Test
@@ -91,14 +94,20 @@ class DatabaseTest {
                 IntStream.range(0, 30)
                         .mapToObj(index -> new Object[] {"c" + index, "x".repeat(1 << 20)})
                         .toList());
-        assertThat(measureDirectoryBytes()).isGreaterThan(30 << 20);
+        assertThat(measureDatabaseBytes())
+                .containsOnlyKeys(EmbeddedStore.FILE_NAME, StoreReplica.FILE_NAME)
+                .allSatisfy((fileName, sizeBytes) ->
+                        assertThat(sizeBytes).as(fileName).isGreaterThan(30 << 20));
         database.update("DELETE FROM cluster_definition");
         for (int index = 0; index < 10; index++) {
             database.update(
                     "UPDATE routing_rules SET rules_json = ?",
                     Integer.toString(index).repeat(1 << 19));
         }
-        assertThat(measureDirectoryBytes()).isLessThan(6 << 20);
+        assertThat(measureDatabaseBytes())
+                .containsOnlyKeys(EmbeddedStore.FILE_NAME, StoreReplica.FILE_NAME)
+                .allSatisfy((fileName, sizeBytes) ->
+                        assertThat(sizeBytes).as(fileName).isLessThan(6 << 20));
     }
 
     @Test
