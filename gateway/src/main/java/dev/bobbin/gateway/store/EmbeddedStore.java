@@ -41,8 +41,10 @@ public final class EmbeddedStore {
         loadNativeLibrary(directory);
         Path file = directory.toAbsolutePath().resolve(FILE_NAME);
         try {
-            new StoreRepair(file).runIfNeeded();
+            StoreRepair repair = new StoreRepair(file);
+            repair.completeInterruptedRepair();
             new H2Migration(file, configuration).runIfNeeded();
+            repair.reconcileWithReplica();
             initializeFile(file);
             try (Database database = new Database(formatUrl(file), "", "", null)) {
                 database.migrateOnce();
@@ -71,7 +73,7 @@ public final class EmbeddedStore {
      * open. The next call completes an interrupted move.
      */
     public static void moveStore(Path source, Path target, Configuration configuration) throws IOException {
-        if (!containsStore(source)) {
+        if (!containsStore(source) && Files.notExists(source.resolve(StoreReplica.FILE_NAME))) {
             return;
         }
         if (containsStore(target)) {
@@ -89,6 +91,7 @@ public final class EmbeddedStore {
             }
         }
         Files.createDirectories(target);
+        new StoreRepair(target.resolve(FILE_NAME)).archiveReplica();
         for (String fileName : fileNames) {
             if (Files.exists(source.resolve(fileName))) {
                 H2Migration.renameDurably(source.resolve(fileName), target.resolve(fileName));

@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteErrorCode;
@@ -24,6 +25,7 @@ final class StoreRepair {
 
     private static final Logger LOG = LoggerFactory.getLogger(StoreRepair.class);
     private static final List<String> FILE_SUFFIXES = List.of("-journal", "-wal", "-shm", "");
+    private static final int FIRST_REPLICATED_SCHEMA_VERSION = 6;
 
     private final Path storeFile;
     private final Path rebuiltFile;
@@ -40,36 +42,95 @@ final class StoreRepair {
                                 || sqlite.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code));
     }
 
-    /** Completes an interrupted repair, and repairs a file without content, which SQLite would take for a new store. */
-    void runIfNeeded() throws IOException, SQLException {
+    void completeInterruptedRepair() throws IOException, SQLException {
         if (Files.exists(rebuiltFile)) {
             replaceStore();
-        } else if (Files.exists(storeFile)
-                && Files.size(storeFile) == 0
-                && Files.exists(StoreReplica.getFile(storeFile))) {
-            repairFiles();
         }
     }
 
-    /** Rebuilds the store if it is corrupt, and then the replica. A store without a usable replica is left as it is. */
+    /**
+     * Handles the damage that SQLite does not report: it takes a missing or empty file for a new database, and drops a
+     * write-ahead log from its first invalid frame. After this call, the store may overwrite the replica.
+     */
+    void reconcileWithReplica() throws IOException, SQLException {
+        if (Files.notExists(StoreReplica.getFile(storeFile))) {
+            return;
+        }
+        if (isStoreSuperseded()) {
+            repairFiles();
+        } else if (StoreFileState.readFile(storeFile, "").isEmpty()) {
+            // The store is from an older release, which may have written it after a downgrade, or the replica is
+            // unusable.
+            archiveReplica();
+        }
+    }
+
+    /** Renames the replica, if there is one, so that the next synchronization creates a new file. */
+    void archiveReplica() throws IOException {
+        Path replicaFile = StoreReplica.getFile(storeFile);
+        if (Files.exists(replicaFile)) {
+            Path archiveFile = addSuffix(replicaFile, ".replaced-" + System.currentTimeMillis());
+            renameDatabase(replicaFile, archiveFile);
+            LOG.warn("{} is corrupt or the replica of another store; it is kept as {}", replicaFile, archiveFile);
+        }
+    }
+
+    /** Returns whether the replica is intact and has writes that the store has lost. */
+    private boolean isStoreSuperseded() throws SQLException {
+        Path replicaFile = StoreReplica.getFile(storeFile);
+        Optional<StoreFileState> replica;
+        try {
+            replica = StoreFileState.readFile(replicaFile, StoreReplica.TABLE_PREFIX);
+        } catch (SQLException e) {
+            if (!isCorruption(e)) {
+                throw e;
+            }
+            return false;
+        }
+        if (replica.isEmpty()) {
+            return false;
+        }
+        Optional<StoreFileState> store = StoreFileState.readFile(storeFile, "");
+        boolean superseded = store.isPresent() ? replica.get().supersedes(store.get()) : !isStoreFromOlderRelease();
+        return superseded && isIntact(replicaFile);
+    }
+
+    /** Distinguishes such a store from the one that a gateway with {@code gateway.store.url} creates if the file is missing. */
+    private boolean isStoreFromOlderRelease() throws SQLException {
+        if (Files.notExists(storeFile)) {
+            return false;
+        }
+        try (Connection connection = DriverManager.getConnection(EmbeddedStore.formatUrl(storeFile));
+                Statement statement = connection.createStatement()) {
+            if (StoreReplica.listColumns(statement, "flyway_schema_history").isEmpty()) {
+                return false;
+            }
+            try (ResultSet version =
+                    statement.executeQuery("SELECT max(CAST(version AS INTEGER)) FROM flyway_schema_history")) {
+                return version.next() && version.getInt(1) < FIRST_REPLICATED_SCHEMA_VERSION;
+            }
+        }
+    }
+
+    /** Rebuilds the store if it is corrupt or superseded, and then the replica. A store without a usable replica is left as it is. */
     void repairFiles() throws IOException, SQLException {
-        if (Files.notExists(rebuiltFile) && !isStoreIntact()) {
+        if (Files.notExists(rebuiltFile) && (!isIntact(storeFile) || isStoreSuperseded())) {
             rebuildStore();
         }
-        if (Files.exists(rebuiltFile)) {
-            replaceStore();
-        }
+        completeInterruptedRepair();
         deleteDatabase(StoreReplica.getFile(storeFile));
         StoreReplica.synchronize(storeFile);
     }
 
-    private boolean isStoreIntact() throws IOException, SQLException {
-        if (Files.size(storeFile) == 0) {
+    /** Returns whether {@code file} exists, has tables and passes SQLite's integrity check. */
+    private static boolean isIntact(Path file) throws SQLException {
+        if (Files.notExists(file)) {
             return false;
         }
-        try (Connection connection = DriverManager.getConnection(EmbeddedStore.formatUrl(storeFile));
+        try (Connection connection = DriverManager.getConnection(EmbeddedStore.formatUrl(file));
                 Statement statement = connection.createStatement();
-                ResultSet problems = statement.executeQuery("PRAGMA integrity_check(1)")) {
+                ResultSet problems = statement.executeQuery(
+                        "SELECT * FROM pragma_integrity_check WHERE EXISTS (SELECT 1 FROM sqlite_schema)")) {
             return problems.next() && problems.getString(1).equals("ok");
         } catch (SQLException e) {
             if (!isCorruption(e)) {
@@ -96,7 +157,7 @@ final class StoreRepair {
             target.setAutoCommit(false);
             for (String table : List.of("query_history", "query_report")) {
                 // A scan ends at the first corrupt page, so one from each end finds the most rows.
-                if (!salvageRows(table, "ASC", target)) {
+                if (Files.exists(storeFile) && !salvageRows(table, "ASC", target)) {
                     salvageRows(table, "DESC", target);
                 }
             }
@@ -125,14 +186,18 @@ final class StoreRepair {
 
     private void replaceStore() throws IOException, SQLException {
         Path corruptFile = addSuffix(storeFile, ".corrupt-" + System.currentTimeMillis());
-        for (String suffix : FILE_SUFFIXES) {
-            if (Files.exists(addSuffix(storeFile, suffix))) {
-                H2Migration.renameDurably(addSuffix(storeFile, suffix), addSuffix(corruptFile, suffix));
-            }
-        }
+        renameDatabase(storeFile, corruptFile);
         H2Migration.renameDurably(rebuiltFile, storeFile);
         EmbeddedStore.initializeFile(storeFile);
-        LOG.warn("Rebuilt the corrupt {} from its replica; the old file is kept as {}", storeFile, corruptFile);
+        LOG.warn("Rebuilt {} from its replica; the old file, if any, is kept as {}", storeFile, corruptFile);
+    }
+
+    private static void renameDatabase(Path source, Path target) throws IOException {
+        for (String suffix : FILE_SUFFIXES) {
+            if (Files.exists(addSuffix(source, suffix))) {
+                H2Migration.renameDurably(addSuffix(source, suffix), addSuffix(target, suffix));
+            }
+        }
     }
 
     private static void deleteDatabase(Path file) throws IOException {

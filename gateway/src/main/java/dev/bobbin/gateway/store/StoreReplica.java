@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A second SQLite file with the rows of the embedded store that clients and operators have had acknowledged. Temporary triggers
@@ -19,10 +20,20 @@ import java.util.List;
  */
 final class StoreReplica {
     static final String FILE_NAME = "store-replica.sqlite";
+    static final String TABLE_PREFIX = "replica_";
+    /** Has one row, with {@link StoreFileState#writeCount}. Only an embedded store has this table, so no migration creates it. */
+    static final String COUNTER_TABLE = "write_counter";
+
+    static final List<String> DATA_TABLES =
+            List.of("cluster_definition", "routing_rules", "queued_query", "pending_cancellation");
 
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
     private static final List<String> TABLES =
-            List.of("cluster_definition", "routing_rules", "queued_query", "pending_cancellation");
+            Stream.concat(DATA_TABLES.stream(), Stream.of(COUNTER_TABLE)).toList();
+    private static final String INCREMENT_COUNTERS = """
+            UPDATE write_counter SET write_count = write_count + 1;
+            UPDATE replica_write_counter SET write_count = (SELECT write_count FROM write_counter);
+            """;
 
     private StoreReplica() {}
 
@@ -38,6 +49,7 @@ final class StoreReplica {
                 Statement statement = connection.createStatement()) {
             attachReplica(connection, storeFile);
             statement.execute("BEGIN IMMEDIATE");
+            createCounterIfAbsent(statement);
             for (String table : TABLES) {
                 // A trigger cannot qualify a table's name, so the replica's tables have other names.
                 statement.execute("DROP TABLE IF EXISTS replica.replica_" + table);
@@ -58,14 +70,15 @@ final class StoreReplica {
                 return;
             }
             attachReplica(connection, storeFile);
-            for (String table : TABLES) {
-                if (listColumns(statement, "replica_" + table).isEmpty()) {
-                    // The first synchronization has failed.
-                    continue;
-                }
+            if (listColumns(statement, TABLE_PREFIX + COUNTER_TABLE).isEmpty()) {
+                // The first synchronization has failed.
+                return;
+            }
+            for (String table : DATA_TABLES) {
                 String copyRow =
                         "REPLACE INTO replica_%1$s SELECT rowid, * FROM %1$s WHERE rowid = NEW.rowid".formatted(table);
-                String trigger = "CREATE TEMP TRIGGER %1$s_%2$s AFTER %2$s ON main.%1$s BEGIN %3$s; END";
+                String trigger = "CREATE TEMP TRIGGER %1$s_%2$s AFTER %2$s ON main.%1$s BEGIN %3$s; "
+                        + INCREMENT_COUNTERS + "END";
                 statement.execute(trigger.formatted(table, "INSERT", copyRow));
                 statement.execute(trigger.formatted(table, "UPDATE", copyRow));
                 statement.execute(trigger.formatted(
@@ -78,6 +91,7 @@ final class StoreReplica {
     static void restoreTables(Path storeFile, Connection target) throws SQLException {
         attachReplica(target, storeFile);
         try (Statement statement = target.createStatement()) {
+            createCounterIfAbsent(statement);
             for (String table : TABLES) {
                 List<String> columns = listColumns(statement, "replica_" + table);
                 columns.remove("source_rowid");
@@ -87,6 +101,10 @@ final class StoreReplica {
             }
             statement.execute("DETACH replica");
         }
+    }
+
+    private static void createCounterIfAbsent(Statement statement) throws SQLException {
+        statement.execute("CREATE TABLE IF NOT EXISTS main.%s AS SELECT 0 AS write_count".formatted(COUNTER_TABLE));
     }
 
     private static void attachReplica(Connection connection, Path storeFile) throws SQLException {
@@ -99,7 +117,7 @@ final class StoreReplica {
         }
     }
 
-    private static List<String> listColumns(Statement statement, String table) throws SQLException {
+    static List<String> listColumns(Statement statement, String table) throws SQLException {
         return queryStrings(statement, "SELECT name FROM pragma_table_info('%s')".formatted(table));
     }
 

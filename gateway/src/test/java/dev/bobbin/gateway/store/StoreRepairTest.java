@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +77,13 @@ class StoreRepairTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"store.sqlite, 0", "store.sqlite, 1000", "store.sqlite, 20480", "store-replica.sqlite, 1000"})
+    @CsvSource({
+        "store.sqlite, 0",
+        "store.sqlite, 1",
+        "store.sqlite, 1000",
+        "store.sqlite, 20480",
+        "store-replica.sqlite, 1000"
+    })
     void repairsATruncatedFileAtTheStart(String fileName, int sizeBytes) throws IOException {
         Path file = directory.resolve(fileName);
         Files.write(file, Arrays.copyOf(Files.readAllBytes(file), sizeBytes));
@@ -120,11 +132,140 @@ class StoreRepairTest {
     }
 
     @Test
-    void aStoreThatWasMovedAwayStartsEmpty() throws IOException {
+    void rebuildsAMissingStore() throws IOException {
         Files.delete(directory.resolve(EmbeddedStore.FILE_NAME));
+        try (Database database = openDatabase()) {
+            assertHasAcknowledgedRows(database);
+        }
+    }
+
+    @Test
+    void rebuildsAMissingStoreThatASharingGatewayHasRecreated() throws IOException {
+        Path file = directory.resolve(EmbeddedStore.FILE_NAME);
+        Files.delete(file);
+        try (Database database = new Database(EmbeddedStore.formatUrl(file), "", "", null)) {
+            assertThat(queryStrings(database, READ_HISTORY)).isEmpty();
+        }
+        try (Database database = openDatabase()) {
+            assertHasAcknowledgedRows(database);
+        }
+    }
+
+    @Test
+    void movesAStoreOfWhichOnlyTheReplicaExists(@TempDir Path target) throws IOException {
+        Files.delete(directory.resolve(EmbeddedStore.FILE_NAME));
+        EmbeddedStore.moveStore(directory, target, Configuration.of(Map.of()));
+        directory = target;
+        try (Database database = openDatabase()) {
+            assertHasAcknowledgedRows(database);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "store.sqlite-wal | INSERT INTO cluster_definition VALUES ('c2', '{}') | c1 c2",
+                "store.sqlite-wal | UPDATE cluster_definition SET cluster_id = 'c2' | c2",
+                "store.sqlite-wal | DELETE FROM cluster_definition | ''",
+                "store-replica.sqlite-wal | DELETE FROM cluster_definition | ''"
+            })
+    void keepsAWriteWhoseLogIsDamagedAfterAKill(String logName, String sql, String expectedIds, @TempDir Path snapshot)
+            throws IOException {
+        try (Database database = openDatabase()) {
+            database.update(sql);
+            for (String fileName : List.of(EmbeddedStore.FILE_NAME, StoreReplica.FILE_NAME)) {
+                copyFiles(directory, snapshot, fileName, fileName + "-wal");
+            }
+        }
+        directory = snapshot;
+        byte[] log = Files.readAllBytes(directory.resolve(logName));
+        Arrays.fill(log, 0, PAGE_BYTES, (byte) 0);
+        Files.write(directory.resolve(logName), log);
+        try (Database database = openDatabase()) {
+            assertThat(String.join(" ", queryStrings(database, "SELECT cluster_id FROM cluster_definition ORDER BY 1")))
+                    .isEqualTo(expectedIds);
+            assertThat(queryStrings(database, READ_HISTORY)).hasSize(HISTORY_ROW_COUNT);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"store.sqlite", "store-replica.sqlite"})
+    void repairsAValueThatIsNoLongerJson(String fileName) throws IOException {
+        assertRepairsValue(fileName, (byte) 0);
+    }
+
+    @Test
+    @ExpectedFailure("Rows have no checksum, so a damaged value that is still JSON overwrites its replica")
+    void repairsAValueThatIsStillJson() throws IOException {
+        assertRepairsValue(EmbeddedStore.FILE_NAME, (byte) 'x');
+    }
+
+    private void assertRepairsValue(String fileName, byte replacement) throws IOException {
+        String json = "{\"routingGroup\":\"reporting\"}";
+        try (Database database = openDatabase()) {
+            database.update("UPDATE cluster_definition SET definition_json = ?", json);
+        }
+        byte[] content = Files.readAllBytes(directory.resolve(fileName));
+        int offset = Bytes.indexOf(content, "reporting".getBytes(UTF_8));
+        Arrays.fill(content, offset, offset + 8, replacement);
+        Files.write(directory.resolve(fileName), content);
+        try (Database database = openDatabase()) {
+            assertThat(queryStrings(database, "SELECT definition_json FROM cluster_definition"))
+                    .containsExactly(json);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"store.sqlite", "store.sqlite store-replica.sqlite"})
+    void opensARestoredBackup(String fileNames, @TempDir Path backup) throws IOException {
+        copyFiles(directory, backup, fileNames.split(" "));
+        try (Database database = openDatabase()) {
+            database.update("DELETE FROM cluster_definition");
+        }
+        Files.delete(directory.resolve(StoreReplica.FILE_NAME));
+        copyFiles(backup, directory, fileNames.split(" "));
+        try (Database database = openDatabase()) {
+            assertHasAcknowledgedRows(database);
+        }
+    }
+
+    @Test
+    void opensTheStoreOfAnOlderReleaseAndArchivesTheReplica() throws IOException, SQLException {
+        Path file = directory.resolve(EmbeddedStore.FILE_NAME);
+        String url = EmbeddedStore.formatUrl(file);
+        Files.delete(file);
+        EmbeddedStore.initializeFile(file);
+        Database.configureMigrations(url)
+                .dataSource(url, "", "")
+                .target("5")
+                .load()
+                .migrate();
+        try (Connection connection = DriverManager.getConnection(url);
+                Statement statement = connection.createStatement()) {
+            statement.execute("INSERT INTO cluster_definition VALUES ('restored', '{}')");
+        }
+        try (Database database = openDatabase()) {
+            assertThat(queryStrings(database, "SELECT cluster_id FROM cluster_definition"))
+                    .containsExactly("restored");
+        }
+        assertThat(directory).isDirectoryContaining("glob:**/store-replica.sqlite.replaced-*");
+    }
+
+    @Test
+    void aStoreThatWasMovedAwayFromACorruptReplicaStartsEmpty() throws IOException {
+        Files.delete(directory.resolve(EmbeddedStore.FILE_NAME));
+        Files.writeString(directory.resolve(StoreReplica.FILE_NAME), "corrupt".repeat(1000));
         try (Database database = openDatabase()) {
             assertThat(queryStrings(database, "SELECT query_id FROM queued_query"))
                     .isEmpty();
+        }
+        assertThat(directory).isDirectoryContaining("glob:**/store-replica.sqlite.replaced-*");
+    }
+
+    private static void copyFiles(Path source, Path target, String... fileNames) throws IOException {
+        for (String fileName : fileNames) {
+            Files.copy(source.resolve(fileName), target.resolve(fileName), StandardCopyOption.REPLACE_EXISTING);
         }
     }
 }
