@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node reports a damaged replica although no client reads it. */
 class ReplicaDamageTest extends SpoolTestBase {
@@ -53,6 +55,22 @@ class ReplicaDamageTest extends SpoolTestBase {
         assertThat(cluster.takeReport(ReplicaLost.class).attemptId())
                 .isEqualTo(objects.getFirst().attemptId());
         TestCluster.waitUntil(() -> getUsedBytes(0) == 0);
+    }
+
+    /** The size of the first object sets the distance over which the next header is searched. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000, 20_000})
+    void restartRecoversTheReplicasBehindADamagedHeader(int firstObjectSize) throws Exception {
+        var _ = TestObject.generate(3, 1, 4, firstObjectSize).write(cluster, 0);
+        SavedObject second = SMALL.write(cluster, 1);
+        SavedObject third = SMALL.write(cluster, 2);
+        cluster.stopNode(0);
+        damageFirstObject(findLargestFile(0), Damage.FLIP_HEADER_BIT);
+
+        cluster.startNode(0, Map.of());
+
+        assertThat(listInventory(0, 1)).containsExactlyInAnyOrder(second.attemptId(), third.attemptId());
+        assertReadable(selectReplica(second, 0), SMALL);
     }
 
     private static void damageFirstObject(Path segment, Damage damage) throws IOException {

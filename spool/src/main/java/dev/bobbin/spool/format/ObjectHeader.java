@@ -58,8 +58,8 @@ public record ObjectHeader(
 
     /** Returns the header, or empty if the bytes are not an intact header of this format version. */
     public static Optional<ObjectHeader> decode(ByteBuffer buffer) {
-        if (buffer.getInt(CRC_OFFSET) != computeCrc(buffer)
-                || buffer.getInt() != MAGIC
+        if (buffer.getInt() != MAGIC
+                || buffer.getInt(CRC_OFFSET) != computeCrc(buffer)
                 || buffer.getInt() != FORMAT_VERSION) {
             return Optional.empty();
         }

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Joins a node's catalog to its files. Methods block on the disk. */
 final class ObjectStore {
     private static final Logger LOG = LoggerFactory.getLogger(ObjectStore.class);
+    private static final int HEADER_SEARCH_STEP_BYTES = 4096;
 
     /** An operation on a sealed replica. */
     interface ReplicaFunction<T> {
@@ -67,6 +68,16 @@ final class ObjectStore {
         long position = SegmentDirectory.Kind.SHARED.matches(segment) ? 0 : Extent.OWN_FILE_POSITION;
         while (position + ObjectHeader.ENCODED_BYTES <= segment.getSizeBytes()) {
             Optional<ObjectHeader> header = readHeader(segment, position);
+            if (header.isEmpty() && SegmentDirectory.Kind.SHARED.matches(segment)) {
+                long nextPosition = findNextHeader(segment, position + 1);
+                LOG.warn(
+                        "Ignoring {} from position {} to {}: the header is invalid",
+                        segment.getPath(),
+                        position,
+                        nextPosition);
+                position = nextPosition;
+                continue;
+            }
             if (header.isEmpty() || position + header.get().getStoredBytes() > segment.getSizeBytes()) {
                 LOG.warn(
                         "Ignoring {} from position {}: the header is invalid or the object is truncated",
@@ -77,6 +88,28 @@ final class ObjectStore {
             recoverReplica(header.get(), new Extent(segment, position));
             position += header.get().getStoredBytes();
         }
+    }
+
+    /** Returns the position of the first intact header at or after {@code start}, or else the size of the segment. */
+    private static long findNextHeader(Segment segment, long start) {
+        // Consecutive reads overlap, so that one of them contains each header whole.
+        ByteBuffer buffer = ByteBuffer.allocate(HEADER_SEARCH_STEP_BYTES + ObjectHeader.ENCODED_BYTES - 1);
+        for (long position = start; position < segment.getSizeBytes(); position += HEADER_SEARCH_STEP_BYTES) {
+            try {
+                segment.read(position, buffer.clear().limit((int)
+                        Math.min(buffer.capacity(), segment.getSizeBytes() - position)));
+            } catch (IOException e) {
+                LOG.warn("Cannot read {} at position {}: {}", segment.getPath(), position, e.toString());
+                continue;
+            }
+            for (int offset = 0; offset + ObjectHeader.ENCODED_BYTES <= buffer.limit(); offset++) {
+                if (ObjectHeader.decode(buffer.slice(offset, ObjectHeader.ENCODED_BYTES))
+                        .isPresent()) {
+                    return position + offset;
+                }
+            }
+        }
+        return segment.getSizeBytes();
     }
 
     private static Optional<ObjectHeader> readHeader(Segment segment, long position) {
@@ -179,7 +212,7 @@ final class ObjectStore {
     private void markLost(StoredReplica replica, Exception cause) {
         LOG.warn("Discarding the replica of {}: {}", replica.getAttemptId(), cause.toString());
         corruptReplicaCount.incrementAndGet();
-        // Recovery stops at a damaged header or a hole, so no further object may be appended to the segment.
+        // The file may be deleted or truncated, so no further object may be appended to the segment.
         replica.tryAcquireExtent().ifPresent(extent -> {
             try (extent) {
                 sharedSegments.retireSegment(extent.segment());

@@ -94,7 +94,7 @@ final class SharedSegments {
             segment.write(extent.toPosition(0), body, purpose);
             segment.write(extent.position(), header.encode(), purpose);
         } catch (IOException e) {
-            // Recovery stops at a missing header, so nothing may follow it.
+            // A failed write leaves a gap, so no further object is appended to the segment.
             retireSegment(segment);
             throw e;
         }
