@@ -63,7 +63,10 @@ final class StartupProof {
         if (logsDiffer) {
             return Optional.of(
                     CoordinatorErrorCode.COORDINATOR_RECOVERY_REQUIRED.name()
-                            + ": the coordinators have different logs. Start any missing one, or empty the data directory of the one that was down when the cluster was emptied.");
+                            + ": the coordinators have different logs, and this one has the log ID "
+                            + identity.getLogId()
+                            + ". Start any missing one. Otherwise empty the data directory of each one whose disk is from before the last"
+                            + " recovery or from before the cluster was emptied, and run 'bobbin recover-coordinator' if two disks are then empty.");
         }
         return Optional.of(
                 recoveryRequired
@@ -170,12 +173,13 @@ final class StartupProof {
         }
     }
 
-    /** Returns the ID of another log that all peers have and vote in, which makes this member's log obsolete. */
+    /** Returns the higher ID of a log that all peers have and vote in, which makes this member's log obsolete. */
     Optional<Long> findReplacingLogId() {
         List<Long> logIds = links.getConnectedPeerIds().stream()
                 .flatMap(peerId -> probePeer(peerId, false).stream())
                 .filter(peer -> peer.proven() && LogIdentity.isForeign(identity.getLogId(), peer.logId()))
                 .map(MemberState::logId)
+                .filter(logId -> logId > identity.getLogId())
                 .toList();
         return logIds.stream()
                 .filter(logId -> Collections.frequency(logIds, logId) == peerCount)

@@ -38,7 +38,10 @@ record VoteGate(long logId, long term, TermIndex lastEntry) {
                         recoveryRequested));
     }
 
-    /** Returns the only log that the members have, or else the one of a majority. It is empty if that is not this member's. */
+    /**
+     * Returns the highest log ID, if most of the members with an ID have it and this member has no other. A majority with a lower ID may
+     * consist of old disks.
+     */
     private static Optional<Long> selectLogId(MemberState self, Collection<MemberState> peers) {
         List<Long> logIds = Stream.concat(Stream.of(self), peers.stream())
                 .map(MemberState::logId)
@@ -47,10 +50,9 @@ record VoteGate(long logId, long term, TermIndex lastEntry) {
         if (logIds.isEmpty()) {
             return Optional.of(LogIdentity.NONE);
         }
-        return logIds.stream()
+        return Optional.of(Collections.max(logIds))
                 .filter(logId -> 2 * Collections.frequency(logIds, logId) > logIds.size()
-                        && !LogIdentity.isForeign(logId, self.logId()))
-                .findFirst();
+                        && !LogIdentity.isForeign(logId, self.logId()));
     }
 
     /** @param peers those with another log appear as empty, since their disks hold nothing of this one */

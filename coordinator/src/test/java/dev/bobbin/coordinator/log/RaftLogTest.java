@@ -16,6 +16,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.io.ChecksummedFile;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -318,6 +319,28 @@ class RaftLogTest {
     }
 
     @Test
+    void twoDisksFromBeforeARecoveryDoNotReplaceTheRecoveredLog() throws Exception {
+        startTwoDisksFromBeforeARecovery();
+        assertThat(cluster.findLeader()).isEmpty();
+
+        cluster.stop(0, 2);
+        for (int index : List.of(0, 2)) {
+            cluster.wipe(index);
+            LogDirectory.from(cluster.createConfiguration(index)).requestRecovery();
+        }
+        cluster.start(0, 2);
+        assertThat(cluster.commitName("last").getNames()).containsOnly("first", "acknowledged", "last");
+    }
+
+    @Test
+    @ExpectedFailure("two-disks-from-before-a-recovery-need-the-operator")
+    void recoveredLogContinuesDespiteTwoDisksFromBeforeTheRecovery() throws Exception {
+        startTwoDisksFromBeforeARecovery();
+
+        assertThat(cluster.findLeader()).isPresent();
+    }
+
+    @Test
     void directoryOfAnotherMemberIsRefused() {
         LogDirectory logDirectory = LogDirectory.from(cluster.createConfiguration(0));
 
@@ -337,6 +360,24 @@ class RaftLogTest {
 
         Files.writeString(marker.path(), "log format 1, cluster c1, member 0\n");
         assertThatThrownBy(() -> logDirectory.claim("c1", 0)).hasMessageContaining("log version 1, expected");
+    }
+
+    /** Leaves only member 1 with the recovered log, which has the name "acknowledged". */
+    private void startTwoDisksFromBeforeARecovery() throws Exception {
+        Path backup = directory.resolve("backup");
+        cluster.stop(0, 1, 2);
+        LogCluster.copyDirectory(cluster.getDirectory(0), backup);
+        LogDirectory.from(cluster.createConfiguration(0)).requestRecovery();
+        LogDirectory.from(cluster.createConfiguration(1)).requestRecovery();
+        cluster.start(0, 1);
+        cluster.commitName("acknowledged");
+        cluster.stop(0);
+        cluster.wipe(0);
+        LogCluster.copyDirectory(backup, cluster.getDirectory(0));
+        waitUntil("the loss of the majority", () -> cluster.findLeader().isEmpty());
+
+        cluster.start(0, 2);
+        Thread.sleep(ELECTION_WINDOW);
     }
 
     /** Returns a term of at least {@code minTerm} in which all members have an entry. */

@@ -38,6 +38,16 @@ class VoteGateTest {
     }
 
     @Test
+    void majorityWithALowerLogIdGetsNoGate() {
+        MemberState recovered = new MemberState(LOG_ID + 1, 7, 7, 60, true, false);
+
+        assertThat(VoteGate.create(OLD_DISK, List.of(LONGEST_LOG, recovered), 2, false))
+                .isEmpty();
+        assertThat(VoteGate.create(OLD_DISK, List.of(LONGEST_LOG, recovered), 2, true))
+                .isEmpty();
+    }
+
+    @Test
     void memberOfAnotherLogCountsAsEmptyAndGetsNoGate() {
         MemberState foreign = new MemberState(LOG_ID - 1, 9, 9, 900, false, false);
 
