@@ -48,14 +48,14 @@ public interface QueryService {
     void touch(QueryId queryId);
 
     /** Logs that a further client reads the query's result.  */
-    CompletableFuture<QueryStatus> openReader(QueryId queryId);
+    CompletableFuture<QueryStatus> openReader(QueryId queryId, long readerId);
 
     /**
      * Logs that a client will request no further page.
      *
      * @param fullyRead whether it was sent the successful end of the result, which is then freed sooner while spool space is short
      */
-    CompletableFuture<Void> closeReader(QueryId queryId, boolean fullyRead);
+    CompletableFuture<Void> closeReader(QueryId queryId, long readerId, boolean fullyRead);
 
     /**
      * Fails the query with {@code failure} unless it has ended. Completes when its end is in the log. If {@code failure} is

@@ -10,6 +10,7 @@ import dev.bobbin.coordinator.api.QueryService;
 import dev.bobbin.coordinator.api.QueryState;
 import dev.bobbin.coordinator.api.QueryStatistics;
 import dev.bobbin.coordinator.api.QueryStatus;
+import dev.bobbin.coordinator.state.Delivery;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.error.Failure;
@@ -83,6 +84,7 @@ final class StatementEndpoints {
                     .continueAt(getPageUri(
                             call,
                             status,
+                            Delivery.SUBMITTER_READER_ID,
                             call.findHeader(ProtocolHeaders.SUBMIT_ONLY).isPresent() ? SubmissionTokens.START : 0))
                     .withHeader(ProtocolHeaders.QUERY_ID, status.queryId().value());
         } catch (BobbinException e) {
@@ -120,9 +122,11 @@ final class StatementEndpoints {
 
     private HttpReply answerAttach(HttpCall call) throws InterruptedException {
         QueryStatus status = ServiceCalls.getAuthorizedStatus(service, call);
-        ServiceCalls.await(service.openReader(status.queryId()));
+        long readerId = random.nextLong(Delivery.SUBMITTER_READER_ID + 1, Long.MAX_VALUE);
+        ServiceCalls.await(service.openReader(status.queryId(), readerId));
         openResults.reopen(status.queryId());
-        return createResponse(call, status, QueryState.RUNNING.name()).continueAt(getPageUri(call, status, 0));
+        return createResponse(call, status, QueryState.RUNNING.name())
+                .continueAt(getPageUri(call, status, readerId, 0));
     }
 
     private HttpReply answerPoll(HttpCall call) throws InterruptedException {
@@ -150,7 +154,7 @@ final class StatementEndpoints {
     HttpReply cancel(HttpCall call) throws InterruptedException {
         QueryId queryId = authorizeRequest(call).queryId();
         ServiceCalls.await(service.cancel(queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled")));
-        closeReader(queryId, false);
+        closeReader(call, false);
         openResults.remove(queryId);
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
@@ -168,11 +172,11 @@ final class StatementEndpoints {
         }
         response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, isParametric(call, status)));
         if (last) {
-            closeReader(queryId, false);
+            closeReader(call, false);
             return response.detach();
         }
         response.setRows(Json.MAPPER.writeValueAsBytes(List.of(List.of(queryId))));
-        return response.continueAt(getPageUri(call, status, SubmissionTokens.END));
+        return response.continueAt(getPageUri(call, status, getReaderId(call), SubmissionTokens.END));
     }
 
     private QueryStatus awaitSubmission(QueryId queryId) throws InterruptedException {
@@ -191,12 +195,12 @@ final class StatementEndpoints {
         }
         if (status.result() == null) {
             return createResponse(call, status, status.state().name())
-                    .continueAt(getPageUri(call, status, getToken(call)));
+                    .continueAt(getPageUri(call, status, getReaderId(call), getToken(call)));
         }
         try {
             return createResultReply(call, status, status.result());
         } catch (BobbinException e) {
-            closeReader(status.queryId(), false);
+            closeReader(call, false);
             return createResponse(call, status, QueryState.FAILED.name()).fail(e.getFailure());
         }
     }
@@ -224,9 +228,9 @@ final class StatementEndpoints {
             }
         }
         if (!last) {
-            return response.continueAt(getPageUri(call, status, nextPageIndex));
+            return response.continueAt(getPageUri(call, status, getReaderId(call), nextPageIndex));
         }
-        closeReader(status.queryId(), true);
+        closeReader(call, true);
         SessionUpdate update = result.sessionUpdate();
         return update == null
                 ? response.succeed()
@@ -235,9 +239,9 @@ final class StatementEndpoints {
     }
 
     /** Precedes the client's last response, since a drain would wait for a reader whose end a failover has lost. */
-    private void closeReader(QueryId queryId, boolean fullyRead) throws InterruptedException {
+    private void closeReader(HttpCall call, boolean fullyRead) throws InterruptedException {
         try {
-            ServiceCalls.await(service.closeReader(queryId, fullyRead), MAX_POLL_WAIT);
+            ServiceCalls.await(service.closeReader(call.getQueryId(), getReaderId(call), fullyRead), MAX_POLL_WAIT);
         } catch (TimeoutException _) {
             // A slow log must not withhold the outcome. If the record is lost, the result only counts as unread.
         }
@@ -250,7 +254,8 @@ final class StatementEndpoints {
 
     private QueryStatus authorizeRequest(HttpCall call) throws InterruptedException {
         QueryStatus status = ServiceCalls.getAuthorizedStatus(service, call);
-        byte[] expectedSlug = computeSlug(status, getToken(call)).getBytes(UTF_8);
+        byte[] expectedSlug =
+                computeSlug(status, getReaderId(call), getToken(call)).getBytes(UTF_8);
         if (!MessageDigest.isEqual(expectedSlug, call.getPathParameter("slug").getBytes(UTF_8))) {
             throw new HttpStatusException(HttpStatus.NOT_FOUND_404, "Invalid slug for query " + status.queryId());
         }
@@ -265,14 +270,29 @@ final class StatementEndpoints {
         return token;
     }
 
-    private static String computeSlug(QueryStatus status, long token) {
-        return Hashing.hmacSha256(status.slugKey()).hashLong(token).toString().substring(0, SLUG_LENGTH);
+    /** A malformed ID counts as the submitter's, whose slug then does not match. */
+    private static long getReaderId(HttpCall call) {
+        String slug = call.getPathParameter("slug");
+        Long readerId = Longs.tryParse(slug.substring(Math.min(SLUG_LENGTH, slug.length())));
+        return readerId == null ? Delivery.SUBMITTER_READER_ID : readerId;
     }
 
-    private static String getPageUri(HttpCall call, QueryStatus status, long token) {
+    /** The slug of an attached client ends with its reader ID. */
+    private static String computeSlug(QueryStatus status, long readerId, long token) {
+        String signature = Hashing.hmacSha256(status.slugKey())
+                .newHasher()
+                .putLong(readerId)
+                .putLong(token)
+                .hash()
+                .toString()
+                .substring(0, SLUG_LENGTH);
+        return readerId == Delivery.SUBMITTER_READER_ID ? signature : signature + readerId;
+    }
+
+    private static String getPageUri(HttpCall call, QueryStatus status, long readerId, long token) {
         boolean isSubmitterCapability = isParametric(call, status) == DatetimeCapability.isParametric(status.session());
         return getBaseUri(call) + StatementResponse.STATEMENT_PATH + "/executing/" + status.queryId() + "/"
-                + computeSlug(status, token) + "/" + token
+                + computeSlug(status, readerId, token) + "/" + token
                 + (isSubmitterCapability ? "" : DatetimeCapability.copyQueryString(call));
     }
 

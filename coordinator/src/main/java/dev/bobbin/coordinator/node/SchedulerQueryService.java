@@ -107,13 +107,13 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public CompletableFuture<QueryStatus> openReader(QueryId queryId) {
-        return callLeader(requests -> requests.openReader(queryId));
+    public CompletableFuture<QueryStatus> openReader(QueryId queryId, long readerId) {
+        return callLeader(requests -> requests.openReader(queryId, readerId));
     }
 
     @Override
-    public CompletableFuture<Void> closeReader(QueryId queryId, boolean fullyRead) {
-        return callLeader(requests -> requests.closeReader(queryId, fullyRead));
+    public CompletableFuture<Void> closeReader(QueryId queryId, long readerId, boolean fullyRead) {
+        return callLeader(requests -> requests.closeReader(queryId, readerId, fullyRead));
     }
 
     @Override

@@ -305,9 +305,11 @@ public final class ClusterState {
             case ChangeCleanedUp(QueryId queryId) -> findQuery(queryId).ifPresent(Query::completeCleanUp);
             case ResultReleased released ->
                 findQuery(released.queryId()).ifPresent(query -> query.releaseResult(released.reason(), effects));
-            case ReaderOpened(QueryId queryId) -> findQuery(queryId).ifPresent(Query::openReader);
+            case ReaderOpened opened ->
+                findQuery(opened.queryId()).ifPresent(query -> query.openReader(opened.readerId()));
             case ReaderClosed closed ->
-                findQuery(closed.queryId()).ifPresent(query -> query.closeReader(closed.fullyRead()));
+                findQuery(closed.queryId())
+                        .ifPresent(query -> query.closeReader(closed.readerId(), closed.fullyRead()));
             case QueryExpired(QueryId queryId) ->
                 findQuery(queryId).filter(Query::canExpire).ifPresent(query -> expireQuery(query, effects));
             case TaskCommitted(AttemptSummary attempt, SavedObject output) ->

@@ -1,24 +1,32 @@
 package dev.bobbin.coordinator.state;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * The progress of a query's clients through its result.
  *
- * @param readerCount the submitter and the attached clients that have neither had their last response nor closed the query
+ * @param readerIds the submitter and the attached clients that have neither had their last response nor closed the query
  * @param fullyRead whether a client was sent the successful end of the result
  * @param released whether the result was given up, by a kill or for lack of space
  */
-public record Delivery(int readerCount, boolean fullyRead, boolean released) {
-    static final Delivery INITIAL = new Delivery(1, false, false);
+public record Delivery(List<Long> readerIds, boolean fullyRead, boolean released) {
+    public static final long SUBMITTER_READER_ID = 0;
 
-    Delivery withReaderOpened() {
-        return new Delivery(readerCount + 1, fullyRead, released);
+    static final Delivery INITIAL = new Delivery(List.of(SUBMITTER_READER_ID), false, false);
+
+    Delivery withReaderOpened(long readerId) {
+        return new Delivery(
+                Stream.concat(readerIds.stream(), Stream.of(readerId)).toList(), fullyRead, released);
     }
 
-    public Delivery withReaderClosed(boolean readToEnd) {
-        return new Delivery(Math.max(0, readerCount - 1), fullyRead || readToEnd, released);
+    /** Is idempotent, since a client may repeat its last request. */
+    public Delivery withReaderClosed(long readerId, boolean readToEnd) {
+        return new Delivery(
+                readerIds.stream().filter(openId -> openId != readerId).toList(), fullyRead || readToEnd, released);
     }
 
     Delivery withRelease() {
-        return new Delivery(readerCount, fullyRead, true);
+        return new Delivery(readerIds, fullyRead, true);
     }
 }

@@ -126,10 +126,10 @@ public sealed interface LogRecord {
     record ResultReleased(QueryId queryId, Failure reason) implements QueryRecord {}
 
     /** A further client has attached to the query. */
-    record ReaderOpened(QueryId queryId) implements QueryRecord {}
+    record ReaderOpened(QueryId queryId, long readerId) implements QueryRecord {}
 
     /** @param fullyRead whether the client was sent the successful end of the result */
-    record ReaderClosed(QueryId queryId, boolean fullyRead) implements QueryRecord {}
+    record ReaderClosed(QueryId queryId, long readerId, boolean fullyRead) implements QueryRecord {}
 
     /** Removes an ended query, unless its change awaits clean-up. */
     record QueryExpired(QueryId queryId) implements QueryRecord {}

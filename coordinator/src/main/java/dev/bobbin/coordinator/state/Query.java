@@ -302,12 +302,12 @@ public final class Query {
         return delivery;
     }
 
-    void openReader() {
-        delivery = delivery.withReaderOpened();
+    void openReader(long readerId) {
+        delivery = delivery.withReaderOpened(readerId);
     }
 
-    void closeReader(boolean fullyRead) {
-        delivery = delivery.withReaderClosed(fullyRead);
+    void closeReader(long readerId, boolean fullyRead) {
+        delivery = delivery.withReaderClosed(readerId, fullyRead);
     }
 
     void releaseResult(Failure reason, EntryEffects effects) {

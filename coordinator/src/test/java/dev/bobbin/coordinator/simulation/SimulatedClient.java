@@ -6,6 +6,7 @@ import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.coordinator.api.UnknownQueryException;
 import dev.bobbin.coordinator.scheduler.leader.ClientRequests;
 import dev.bobbin.coordinator.scheduler.leader.PageLocation;
+import dev.bobbin.coordinator.state.Delivery;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -90,7 +91,7 @@ final class SimulatedClient {
             target.schedule(
                     0,
                     () -> target.coordinator.findRequests().ifPresent(requests -> {
-                        var _ = requests.closeReader(queryId, true);
+                        var _ = requests.closeReader(queryId, Delivery.SUBMITTER_READER_ID, true);
                     }));
             finish(null);
             return;

@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.simulation;
 
+import static dev.bobbin.coordinator.state.Delivery.SUBMITTER_READER_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.api.QueryStatus;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Which results a drain of the cluster waits for. */
 class UnreadResultTest {
+    private static final long ATTACHED_READER_ID = 7;
     private static final Session DETACHED_SESSION = new Session(
             "user",
             null,
@@ -43,7 +45,7 @@ class UnreadResultTest {
         cluster.events.runFor(14 * 60_000);
         assertThat(listUnreadIds()).containsExactly(unread.queryId);
 
-        closeReader(unread, false);
+        closeReader(unread, SUBMITTER_READER_ID, false);
         assertThat(listUnreadIds()).isEmpty();
     }
 
@@ -51,15 +53,15 @@ class UnreadResultTest {
     void detachedResultIsUnreadUntilItsEndIsSentOrItIsKilled() {
         SimulatedClient read = finishUnread(DETACHED_SESSION);
         SimulatedClient killed = finishUnread(DETACHED_SESSION);
-        closeReader(read, false);
-        closeReader(killed, false);
+        closeReader(read, SUBMITTER_READER_ID, false);
+        closeReader(killed, SUBMITTER_READER_ID, false);
         cluster.events.runFor(30 * 60_000);
         assertThat(listUnreadIds()).containsExactly(read.queryId, killed.queryId);
 
         var _ = cluster.getLeaderRequests()
                 .cancel(killed.queryId, Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Killed"));
-        var _ = cluster.getLeaderRequests().openReader(read.queryId);
-        closeReader(read, true);
+        var _ = cluster.getLeaderRequests().openReader(read.queryId, ATTACHED_READER_ID);
+        closeReader(read, ATTACHED_READER_ID, true);
         restartFromSnapshots();
 
         assertThat(listUnreadIds()).isEmpty();
@@ -68,12 +70,26 @@ class UnreadResultTest {
     @Test
     void secondReaderCountsUntilItIsIdle() {
         SimulatedClient client = finishUnread(DETACHED_SESSION);
-        var _ = cluster.getLeaderRequests().openReader(client.queryId);
-        closeReader(client, true);
+        var _ = cluster.getLeaderRequests().openReader(client.queryId, ATTACHED_READER_ID);
+        closeReader(client, ATTACHED_READER_ID, true);
         cluster.events.runFor(110_000);
         assertThat(listUnreadIds()).containsExactly(client.queryId);
 
         cluster.events.runFor(20_000);
+        assertThat(listUnreadIds()).isEmpty();
+    }
+
+    @Test
+    void repeatedCloseEndsNoOtherReader() {
+        SimulatedClient client = finishUnread(DETACHED_SESSION);
+        var _ = cluster.getLeaderRequests().openReader(client.queryId, ATTACHED_READER_ID);
+        closeReader(client, SUBMITTER_READER_ID, true);
+        restartFromSnapshots();
+        closeReader(client, SUBMITTER_READER_ID, true);
+        closeReader(client, SUBMITTER_READER_ID, false);
+        assertThat(listUnreadIds()).containsExactly(client.queryId);
+
+        closeReader(client, ATTACHED_READER_ID, true);
         assertThat(listUnreadIds()).isEmpty();
     }
 
@@ -84,8 +100,8 @@ class UnreadResultTest {
         return client;
     }
 
-    private void closeReader(SimulatedClient client, boolean fullyRead) {
-        CompletableFuture<Void> closed = cluster.getLeaderRequests().closeReader(client.queryId, fullyRead);
+    private void closeReader(SimulatedClient client, long readerId, boolean fullyRead) {
+        CompletableFuture<Void> closed = cluster.getLeaderRequests().closeReader(client.queryId, readerId, fullyRead);
         cluster.events.runUntil("the reader to be closed", 1000, closed::isDone);
     }
 

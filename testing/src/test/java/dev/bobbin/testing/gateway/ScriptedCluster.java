@@ -186,7 +186,7 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<QueryStatus> openReader(QueryId queryId) {
+        public CompletableFuture<QueryStatus> openReader(QueryId queryId, long readerId) {
             return callQuery(queryId, query -> {
                 query.hasReader = true;
                 return completedFuture(query.getStatus());
@@ -194,7 +194,7 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Void> closeReader(QueryId queryId, boolean fullyRead) {
+        public CompletableFuture<Void> closeReader(QueryId queryId, long readerId, boolean fullyRead) {
             return callQuery(queryId, query -> {
                 query.fullyRead |= fullyRead;
                 query.hasReader = false;

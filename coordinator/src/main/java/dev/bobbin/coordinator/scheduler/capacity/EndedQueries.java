@@ -71,9 +71,9 @@ public final class EndedQueries {
             return false;
         }
         if (!delivery.fullyRead()) {
-            return delivery.readerCount() > 0 || query.isDetached();
+            return !delivery.readerIds().isEmpty() || query.isDetached();
         }
-        return delivery.readerCount() > 0
+        return !delivery.readerIds().isEmpty()
                 && context.getMillis() - retention.lastRequestMillis() < READ_RESULT_IDLE_MILLIS;
     }
 

@@ -200,22 +200,24 @@ public final class ClientRequests {
         context.getState().findQuery(queryId).ifPresent(this::recordRequest);
     }
 
-    public CompletableFuture<QueryStatus> openReader(QueryId queryId) {
+    public CompletableFuture<QueryStatus> openReader(QueryId queryId, long readerId) {
         return handleRequest(queryId, (query, response) -> {
             recordRequest(query);
-            context.getLog().append(new ReaderOpened(queryId), () -> respondWithStatus(query, response));
+            context.getLog().append(new ReaderOpened(queryId, readerId), () -> respondWithStatus(query, response));
         });
     }
 
-    public CompletableFuture<Void> closeReader(QueryId queryId, boolean fullyRead) {
+    public CompletableFuture<Void> closeReader(QueryId queryId, long readerId, boolean fullyRead) {
         if (context.getState()
                 .findQuery(queryId)
                 .filter(query -> !query.hasFailed()
-                        && !query.getDelivery().withReaderClosed(fullyRead).equals(query.getDelivery()))
+                        && !query.getDelivery()
+                                .withReaderClosed(readerId, fullyRead)
+                                .equals(query.getDelivery()))
                 .isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return appendRecord(new ReaderClosed(queryId, fullyRead));
+        return appendRecord(new ReaderClosed(queryId, readerId, fullyRead));
     }
 
     public CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure) {
