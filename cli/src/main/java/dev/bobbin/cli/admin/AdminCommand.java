@@ -129,6 +129,15 @@ public final class AdminCommand {
         if (wait) {
             cluster.awaitDrained(nodeId);
         }
+        if (nodeId == null && cluster.areUnreadResultsUnknown()) {
+            spec.commandLine()
+                    .getErr()
+                    .printf(
+                            "Warning: %s or the gateway runs release 0.2.0 or earlier, whose drain does not wait for unread results."
+                                    + " Have the results of detached queries read before you empty the cluster, or they are lost.%n",
+                            clusterId)
+                    .flush();
+        }
         print(requireNonNullElse(nodeId, clusterId) + " is " + cluster.fetchState(nodeId) + "\n");
     }
 

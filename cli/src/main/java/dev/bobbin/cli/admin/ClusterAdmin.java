@@ -9,6 +9,7 @@ import dev.bobbin.coordinator.api.NodeStatus;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.api.ClusterView;
+import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.util.Deadline;
 import java.time.Duration;
 import java.util.List;
@@ -70,6 +71,12 @@ final class ClusterAdmin {
                                 "",
                                 "These queries are running or have an unread result. To give one up, run: bobbin admin kill QUERY_ID\n",
                                 ""));
+    }
+
+    /** Returns whether the cluster drains, and it or the gateway runs a release that does not list unread results. */
+    boolean areUnreadResultsUnknown() {
+        ClusterView view = fetchView();
+        return view.state() != Cluster.State.ACTIVE && view.blockingQueryIds() == null;
     }
 
     /** Waits while the cluster is draining, and passes each new {@link #describeBlockingQueries} to {@code listener}. */

@@ -58,6 +58,8 @@ public final class Cluster implements AutoCloseable {
     /** The queries of the latest listing that are live or have an unread result. */
     private volatile List<QueryId> listedBlockingIds = List.of();
 
+    private volatile boolean unreadResultsUnknown;
+
     /** Whether the last two listings show the drain, so that the cluster refuses a gateway that has missed it. */
     private volatile boolean drainLogged;
 
@@ -155,6 +157,11 @@ public final class Cluster implements AutoCloseable {
                 .toList();
     }
 
+    /** Returns whether the cluster runs a release that does not list its unread results. */
+    public boolean areUnreadResultsUnknown() {
+        return unreadResultsUnknown;
+    }
+
     private void listQueries() throws InterruptedException {
         long requestNanoTime = System.nanoTime();
         long requestEpochMillis = System.currentTimeMillis();
@@ -181,6 +188,7 @@ public final class Cluster implements AutoCloseable {
                 stateListener.accept(query);
             }
         }
+        unreadResultsUnknown = listing.unreadQueryIds() == null;
         listedBlockingIds = Stream.concat(
                         listing.queries().stream().filter(QuerySummary::isLive).map(QuerySummary::queryId),
                         Stream.ofNullable(listing.unreadQueryIds()).flatMap(List::stream))
