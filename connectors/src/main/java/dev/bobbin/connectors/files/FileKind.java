@@ -27,11 +27,11 @@ enum FileKind {
 
     /** Returns false for documentation, empty files and the temporary and marker files of writers. */
     static boolean isDataFile(FileEntry file) {
-        return file.sizeBytes() > 0 && !FileStorage.isHidden(getName(file)) && !hasIgnoredName(file);
+        return file.sizeBytes() > 0 && !FileStorage.isHidden(getName(file)) && !isIgnoredName(getName(file));
     }
 
-    static boolean hasIgnoredName(FileEntry file) {
-        return IGNORED_NAME.matcher(getName(file)).matches();
+    static boolean isIgnoredName(String fileName) {
+        return IGNORED_NAME.matcher(fileName).matches();
     }
 
     private static String getName(FileEntry file) {

@@ -125,14 +125,15 @@ public final class FilesCatalog implements Catalog {
     /** Lists the files anew, and keeps the schema, samples and statistics for as long as the listing stays the same. */
     private Optional<ListedTable> loadTable(String schema, String table, String directory) {
         String location = root + "/" + directory;
-        List<FileEntry> listing = storage.listFiles(location, fileName -> {
-            TransactionalFormats.rejectMarker(fileName, location);
-            return !FileStorage.isHidden(fileName)
-                    || fileName.equals(TextOptions.DECLARATION_FILE_NAME)
-                    || TransactionalFormats.isDatabricksMarker(fileName);
-        });
-        List<FileEntry> files =
-                listing.stream().filter(file -> !FileKind.hasIgnoredName(file)).toList();
+        List<FileEntry> files = storage.listFiles(
+                location,
+                fileName -> {
+                    TransactionalFormats.rejectMarker(fileName, location);
+                    return !FileStorage.isHidden(fileName)
+                            || fileName.equals(TextOptions.DECLARATION_FILE_NAME)
+                            || TransactionalFormats.isDatabricksMarker(fileName);
+                },
+                FileKind::isIgnoredName);
         ListedTable cached = tables.getIfPresent(directory);
         if (cached != null && cached.files().equals(files)) {
             return Optional.of(cached);

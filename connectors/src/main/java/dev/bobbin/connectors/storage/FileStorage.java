@@ -20,6 +20,15 @@ public interface FileStorage {
      */
     List<FileEntry> listFiles(String directory, Predicate<String> includesName);
 
+    /** Also omits the files, but not the directories, whose name matches {@code ignoresFileName}. Their changes never fail the listing. */
+    default List<FileEntry> listFiles(
+            String directory, Predicate<String> includesName, Predicate<String> ignoresFileName) {
+        return listFiles(directory, includesName).stream()
+                .filter(file -> !ignoresFileName.test(
+                        file.location().substring(file.location().lastIndexOf('/') + 1)))
+                .toList();
+    }
+
     /** Returns the files that are not {@linkplain #isHidden hidden}. */
     default List<FileEntry> listFiles(String directory) {
         return listFiles(directory, name -> !isHidden(name));

@@ -29,20 +29,24 @@ final class LocalListing extends SimpleFileVisitor<Path> {
 
     private final Path root;
     private final Predicate<String> includesName;
+    private final Predicate<String> ignoresFileName;
     private final List<VisitedPath> visitedPaths = new ArrayList<>();
     private final List<FileEntry> files = new ArrayList<>();
     private boolean hasChanged;
     private @Nullable Path replacedDirectory;
+    private @Nullable Path removedPath;
 
-    private LocalListing(Path root, Predicate<String> includesName) {
+    private LocalListing(Path root, Predicate<String> includesName, Predicate<String> ignoresFileName) {
         this.root = root;
         this.includesName = includesName;
+        this.ignoresFileName = ignoresFileName;
     }
 
-    /** Walks again after a change. The last attempt accepts replaced and removed files, which a busy writer causes in every walk. */
-    static List<FileEntry> listFiles(Path root, Predicate<String> includesName) throws IOException {
+    /** Walks again after a change. The last attempt accepts replaced files, but no removed path, whose rows may now be in an unlisted file. */
+    static List<FileEntry> listFiles(Path root, Predicate<String> includesName, Predicate<String> ignoresFileName)
+            throws IOException {
         for (int attempt = 1; ; attempt++) {
-            LocalListing listing = new LocalListing(root, includesName);
+            LocalListing listing = new LocalListing(root, includesName, ignoresFileName);
             Files.walkFileTree(root, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, listing);
             // In reverse order, each directory is checked after its files.
             for (VisitedPath visited : listing.visitedPaths.reversed()) {
@@ -56,6 +60,12 @@ final class LocalListing extends SimpleFileVisitor<Path> {
                         ConnectorErrorCode.FILE_CHANGED,
                         "Directory %s was replaced during each of %d listings"
                                 .formatted(listing.replacedDirectory, MAX_ATTEMPT_COUNT));
+            }
+            if (listing.removedPath != null) {
+                throw new BobbinException(
+                        ConnectorErrorCode.FILE_CHANGED,
+                        "Directory %s changed during each of %d listings; %s was removed or renamed during the last one"
+                                .formatted(root, MAX_ATTEMPT_COUNT, listing.removedPath));
             }
             listing.files.sort(Comparator.comparing(FileEntry::location));
             return listing.files;
@@ -75,12 +85,19 @@ final class LocalListing extends SimpleFileVisitor<Path> {
                 replacedDirectory = path;
             }
         } catch (NoSuchFileException e) {
-            visitFileFailed(path, e);
+            if (path.equals(root)) {
+                throw e;
+            }
+            recordRemoval(path);
         }
     }
 
     private boolean isExcluded(Path path) {
         return !path.equals(root) && !includesName.test(path.getFileName().toString());
+    }
+
+    private boolean hasIgnoredName(Path path) {
+        return !path.equals(root) && ignoresFileName.test(path.getFileName().toString());
     }
 
     @Override
@@ -94,7 +111,7 @@ final class LocalListing extends SimpleFileVisitor<Path> {
 
     @Override
     public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) throws IOException {
-        if (isExcluded(path)) {
+        if (isExcluded(path) || hasIgnoredName(path)) {
             return FileVisitResult.CONTINUE;
         }
         if (!attributes.isRegularFile()) {
@@ -112,7 +129,14 @@ final class LocalListing extends SimpleFileVisitor<Path> {
         if (!(failure instanceof NoSuchFileException) || path.equals(root)) {
             throw failure;
         }
-        hasChanged = true;
+        if (!hasIgnoredName(path)) {
+            recordRemoval(path);
+        }
         return FileVisitResult.CONTINUE;
+    }
+
+    private void recordRemoval(Path path) {
+        hasChanged = true;
+        removedPath = path;
     }
 }

@@ -52,12 +52,18 @@ public final class LocalStorage implements FileStorage {
 
     @Override
     public List<FileEntry> listFiles(String directory, Predicate<String> includesName) {
+        return listFiles(directory, includesName, _ -> false);
+    }
+
+    @Override
+    public List<FileEntry> listFiles(
+            String directory, Predicate<String> includesName, Predicate<String> ignoresFileName) {
         Path root = toPath(directory);
         if (Files.notExists(root, LinkOption.NOFOLLOW_LINKS)) {
             return List.of();
         }
         try {
-            return LocalListing.listFiles(root, includesName);
+            return LocalListing.listFiles(root, includesName, ignoresFileName);
         } catch (IOException e) {
             throw FileStorage.createError("list", directory, e);
         }

@@ -29,6 +29,12 @@ public final class RoutingStorage implements FileStorage {
     }
 
     @Override
+    public List<FileEntry> listFiles(
+            String directory, Predicate<String> includesName, Predicate<String> ignoresFileName) {
+        return getStorage(directory).listFiles(directory, includesName, ignoresFileName);
+    }
+
+    @Override
     public Map<String, Instant> listAllFiles(String directory) {
         return getStorage(directory).listAllFiles(directory);
     }

@@ -41,6 +41,9 @@ record CsvLayout(
     private static final Pattern DELIMITER_LINE = Pattern.compile("\"?sep=([\\p{ASCII}&&[^\"\r\n]])\"?[\r\n]");
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
     private static final Pattern COMMENT = Pattern.compile("^#.|:$|\\d{4}-\\d\\d-\\d\\d");
+    private static final Pattern PLAIN_NAME = Pattern.compile("\\p{L}[\\p{L}_ ]+");
+    private static final Pattern MISSING_VALUE =
+            Pattern.compile("#?n/?a|nan|null|nil|none|unknown|missing|\\\\N|[-?.]", Pattern.CASE_INSENSITIVE);
     static final int PREVIEW_ROW_COUNT = 100;
     static final int PREVIEW_BYTES = 64 * 1024;
 
@@ -110,6 +113,7 @@ record CsvLayout(
     /** Returns whether the title may be the name of a single column whose first value is NULL, and whose others contain the delimiter. */
     private boolean mayBeOneColumn() {
         return (delimiter.equals(";") || delimiter.equals("|"))
+                && !hasEvidentName()
                 && titles.size() == 1
                 && titles.getFirst().size() == 1
                 && (!titles.getFirst().getFirst().contains(" ") || secondBlockIndex > 0)
@@ -196,9 +200,14 @@ record CsvLayout(
         }
         if (header.stream().anyMatch(COMMENT.asPredicate())
                 && rows.size() > 2
-                && IntStream.range(0, header.size()).anyMatch(index -> isNameOverValues(1, index))) {
+                && IntStream.range(0, header.size())
+                        .anyMatch(index -> isNameOverValues(1, index)
+                                && !MISSING_VALUE
+                                        .matcher(rows.get(1).get(index))
+                                        .matches())) {
             return true;
         }
+        boolean hasEvidentName = hasEvidentName();
         List<Integer> yearIndexes = new ArrayList<>();
         for (int index = 0; index < header.size(); index++) {
             String name = header.get(index);
@@ -209,13 +218,26 @@ record CsvLayout(
                             || secondBlockIndex > 0
                             || isNameOverValues(1, index)
                             || getValues(index).anyMatch(CsvLayout::isTemporal)
-                    : !isText(name) || matchesValuePattern(name, index)) {
+                    : !isText(name) || (!hasEvidentName && matchesValuePattern(name, index))) {
                 return true;
             }
         }
         return yearIndexes.equals(List.of(0))
                 || (!yearIndexes.isEmpty()
                         && yearIndexes.stream().flatMap(this::getValues).allMatch(YEAR.asMatchPredicate()));
+    }
+
+    /** Returns whether a word of the header stands over values that are not text, or in lower case over capitalized values. */
+    private boolean hasEvidentName() {
+        return IntStream.range(0, getColumnCount()).anyMatch(index -> {
+            String name = rows.getFirst().get(index);
+            return PLAIN_NAME.matcher(name).matches()
+                    && !MISSING_VALUE.matcher(name).matches()
+                    && (isNameOverValues(0, index)
+                            || (Character.isLowerCase(name.charAt(0))
+                                    && getValues(index).count() > 1
+                                    && getValues(index).allMatch(value -> Character.isUpperCase(value.charAt(0)))));
+        });
     }
 
     /** Returns whether most values of a column have the format of its {@code name}, such as that of a local date or an ID. */

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -48,6 +49,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     private final List<String> header;
     private final CsvRowValidator validator;
     private final DigitGrouping digitGrouping = new DigitGrouping();
+
+    /** The columns without a sampled value in which this range has had text, so that no later value changes their type. */
+    private final Set<String> textColumns = new HashSet<>();
 
     /** If true, quotes do not distinguish the empty string from NULL. */
     private final boolean quotesEveryCell;
@@ -328,13 +332,18 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                     || (text.isEmpty() && (!isText || quotesEveryCell || !cells.isQuoted(index)))) {
                 return Value.NULL;
             }
-            if (column.type() == SimpleType.UNKNOWN && isAmbiguousNumber(text)) {
+            if (column.type() == SimpleType.UNKNOWN
+                    && (textColumns.contains(column.name()) || isAmbiguousNumber(text))) {
                 return Value.of(text);
             }
             boolean ambiguous = column.inferred() && Types.isNumeric(column.type()) && isAmbiguousNumber(text);
-            return column.parseValue(column.type(), text)
+            Value value = column.parseValue(column.type(), text)
                     .filter(_ -> !ambiguous)
                     .orElseThrow(() -> createError(column.describeMismatch(column.type(), cell)));
+            if (column.type() == SimpleType.UNKNOWN && !text.isBlank() && !nullValues.contains(text.strip())) {
+                textColumns.add(column.name());
+            }
+            return value;
         }
     }
 }

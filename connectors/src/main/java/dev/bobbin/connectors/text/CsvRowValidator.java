@@ -14,6 +14,7 @@ final class CsvRowValidator {
     private static final Splitter LINE_SPLITTER = Splitter.onPattern("[\r\n]+");
 
     private final List<String> header;
+    private final List<Cells> firstRows;
     private final boolean hasHeaderRow;
     private final boolean mayBeUnquotedTsv;
     private final int minCellCount;
@@ -32,6 +33,7 @@ final class CsvRowValidator {
     CsvRowValidator(
             List<String> header, int minCellCount, List<Cells> firstRows, TextOptions options, String delimiter) {
         this.header = header;
+        this.firstRows = firstRows;
         this.minCellCount = minCellCount;
         hasHeaderRow = !Boolean.FALSE.equals(options.header());
         mayBeUnquotedTsv = options.delimiter() == null && delimiter.equals("\t");
@@ -62,7 +64,8 @@ final class CsvRowValidator {
         }
         if (hasHeaderRow
                 && equalsHeader(header, cells)
-                && !valuePatterns.contains(CellPatterns.toCharacterClasses(cells.getText(0)))) {
+                && !valuePatterns.contains(CellPatterns.toCharacterClasses(cells.getText(0)))
+                && !isRowOfCodes(cells)) {
             return "the header is repeated; if this row is data, set header to false, skipRows and columns in "
                     + TextOptions.DECLARATION_FILE_NAME;
         }
@@ -71,6 +74,22 @@ final class CsvRowValidator {
                     + TextOptions.DECLARATION_FILE_NAME;
         }
         return findCellCountDefect(cells);
+    }
+
+    /** Returns whether {@code cells} differs from the header in case, and has the fixed-width format of all the other first rows. */
+    private boolean isRowOfCodes(Cells cells) {
+        return !cells.getTexts().equals(header)
+                && firstRows.stream()
+                        .filter(row -> !equalsHeader(header, row))
+                        .map(CsvRowValidator::toFixedWidthFormat)
+                        .collect(Collectors.toSet())
+                        .equals(Set.of(toFixedWidthFormat(cells)));
+    }
+
+    private static List<String> toFixedWidthFormat(Cells cells) {
+        return cells.getTexts().stream()
+                .map(text -> CellPatterns.toCharacterClasses(text) + text.length())
+                .toList();
     }
 
     private @Nullable String findCellCountDefect(Cells cells) {
@@ -88,9 +107,11 @@ final class CsvRowValidator {
         if (count == firstRowCellCount) {
             return null;
         }
+        // A row that lacks a value but has the trailing delimiters ends in as many blank cells as the header.
         boolean omitsTrailingDelimiter = firstRowCellCount == header.size()
                 && count == minCellCount
-                && !cells.getText(count - 1).isBlank();
+                && IntStream.range(Math.max(0, count - (header.size() - count)), count)
+                        .anyMatch(index -> !cells.getText(index).isBlank());
         return omitsTrailingDelimiter
                 ? null
                 : "the row has %d cells, but the first data row has %d and the header has %d; quote each value that contains the delimiter"

@@ -6,7 +6,7 @@ import java.io.InputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 
-/** Decompresses all members of a gzip file. Unlike {@code GZIPInputStream}, it fails if anything but zero padding follows a member. */
+/** Decompresses all members of a gzip file. Unlike {@code GZIPInputStream}, it fails if anything but zeros or line breaks follows a member. */
 final class GzipMembers {
     private final InputStream compressed;
     private InputStream member;
@@ -34,7 +34,7 @@ final class GzipMembers {
         do {
             compressed.mark(1);
             next = compressed.read();
-        } while (next == 0);
+        } while (next == 0 || next == '\n' || next == '\r');
         compressed.reset();
         return next > 0;
     }

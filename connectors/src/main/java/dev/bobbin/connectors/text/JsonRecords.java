@@ -18,6 +18,7 @@ import dev.bobbin.core.vector.VectorBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -34,6 +35,9 @@ import tools.jackson.core.JsonToken;
 /** The rows of a JSON Lines file: one object on each line that is not blank. */
 public final class JsonRecords extends AbstractIterator<TextRecord> implements TextRecords {
     private static final String SYNTAX_ERROR = "expected one JSON object on each line";
+
+    /** The columns without a sampled value in which this range has had text, so that no later value changes their type. */
+    private final Set<String> textColumns = new HashSet<>();
 
     private final TextFile file;
     private final long endOffset;
@@ -337,7 +341,10 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             if (type == SimpleType.UNKNOWN) {
                 TypeInference inference = new TypeInference();
                 describeValue(value, inference);
-                if (inference.getType(true) instanceof VarcharType) {
+                if (textColumns.contains(column.name()) || inference.getType(true) instanceof VarcharType) {
+                    if (column.type() == SimpleType.UNKNOWN && isString && !text.isBlank()) {
+                        textColumns.add(column.name());
+                    }
                     return Value.of(text);
                 }
                 throw createError(column.describeMismatch(type, text));

@@ -92,9 +92,12 @@ final class NumberInference {
                 && fractions.stream().noneMatch(this::mayEqualAnInteger);
     }
 
+    /** A fraction of {@code paddedScale} digits, such as {@code 7.00} beside {@code 10.50}, is taken for a formatted amount. */
     private boolean mayEqualAnInteger(String fraction) {
-        BigDecimal value = new BigDecimal(fraction).stripTrailingZeros();
-        return value.scale() <= 0
+        BigDecimal written = new BigDecimal(fraction);
+        BigDecimal value = written.stripTrailingZeros();
+        return written.scale() < paddedScale
+                && value.scale() <= 0
                 && (integers.size() == MAX_TRACKED_FRACTION_COUNT || integers.contains(value.toPlainString()));
     }
 }

@@ -79,9 +79,11 @@ record NumberText(String text, Notation notation, int integerDigitCount, int sca
                                         == 0));
     }
 
-    /** Returns whether this is an integer, with or without the {@code .0} that pandas appends in a column with a null. */
+    /** Returns whether this is an integer, {@code 7.0} as pandas writes one in a column with a null, or {@code 1e+05} as R does. */
     boolean isPlainInteger() {
-        return notation == Notation.INTEGER || (notation == Notation.FRACTION && text.endsWith(".0"));
+        return notation == Notation.INTEGER
+                || (notation == Notation.FRACTION && text.endsWith(".0"))
+                || (notation == Notation.SCIENTIFIC && text.contains("e+") && new BigDecimal(text).scale() <= 0);
     }
 
     /** Returns whether the fraction ends in a zero that is not its only digit. */

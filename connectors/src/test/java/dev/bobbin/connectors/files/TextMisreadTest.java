@@ -47,6 +47,10 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | tags~~a|b~c|d~e|f | line 3: this row or the one above
             a.csv | ^a,b~1,2~^a,b~3,4 | line 3: the row starts with a byte order mark
             a.csv | a,b~1,2~A,B | line 3: the header is repeated
+            a.csv | name,city~Anna,York~Bob,Leeds~Name,City | line 4: the header is repeated
+            a.csv | a,b~c,d~a,b | line 3: the header is repeated
+            a.csv | a,b,c,,~1,2,3,,~4,, | line 3: the row has 3 cells
+            a.csv | NA,13.01.2024~5,14.01.2024~6,15.01.2024 | line 1: expected a header
             a.csv | id~9~id~100 | line 3: the header is repeated
             a.csv | name~Ann~name~Bob | line 3: the header is repeated
             a.tsv | id>size~1>"wide~2>tall" | line 2: a value starts with a quote
@@ -78,6 +82,18 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | n,price,ratio~1.234,"12,50",0.125~2.500,"7,00",1.250 | n varchar, price varchar, ratio double | 1.234,12,50,0.125~2.500,7,00,1.25
             a.csv | n,total~1.234,"1,250" | n double, total varchar | 1.234,1,250
             a.csv | n,a,b~1,"",~"",x," "~,"", | n bigint, a varchar, b varchar | 1,,NULL~NULL,x, ~NULL,,NULL
+            a.csv | c~10.50~0~0.00~9.5 | c double | 10.5~0.0~0.0~9.5
+            a.csv | w,ids~10.234,"3,7"~9.567,12 | w double, ids varchar | 10.234,3,7~9.567,12
+            a.csv | w,ids~10.230,"3,7"~9.567,"1,2,3" | w double, ids varchar | 10.23,3,7~9.567,1,2,3
+            a.tsv | n>kg~5.000>2,25~1.234>3 | n varchar, kg varchar | 5.000,2,25~1.234,3
+            a.tsv | n>kg~950>2,25~1.234>3 | n varchar, kg varchar | 950,2,25~1.234,3
+            a.tsv | n>kg~5.678>2,25~1.234>3,5 | n varchar, kg varchar | 5.678,2,25~1.234,3,5
+            a.csv | id,20ft~1,12t~2,11t | id bigint, 20ft varchar | 1,12t~2,11t
+            a.csv | depot,08:00~A,00:12~B,00:10 | depot varchar, 08:00 varchar | A,00:12~B,00:10
+            a.csv | #code,weight~A,NA~B,3~C,4 | #code varchar, weight varchar | A,NA~B,3~C,4
+            a.csv | a,b~A,B~B,C | a varchar, b varchar | A,B~B,C
+            a.csv | a,b,,~1,x,,~2, | a bigint, b varchar | 1,x~2,NULL
+            a.csv | Depots~~name;city~A;Leeds~B;York | name varchar, city varchar | A,Leeds~B,York
             a.csv | c~""~~x | c varchar | ~NULL~x
             a.csv | "a","b"~"x",""~"","" | a varchar, b varchar | x,NULL
             """)
@@ -153,8 +169,11 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | 1, | 1,late | 1,late
             a.csv | 1, | 1,01234 | 1,01234
             a.csv | 1,250 | 1,7.0 | 1,7
+            a.csv | 1,250 | 1,1e+05 | 1,100000
+            a.csv | 1, | 1,late~2,4711 | 1,late~2,4711
             a.jsonl | {"c":null} | {"c":"9"} | 9
             a.jsonl | {"c":{}} | {"c":{}} | {}
+            a.jsonl | {"c":null} | {"c":"late"}~{"c":4711} | late~4711
             """)
     void acceptsALateValueThatKeepsItsMeaning(String name, String line, String lastLine, String expectedRow)
             throws IOException {
@@ -170,7 +189,7 @@ class TextMisreadTest extends TextTableFixture {
         }
         byte[] member = compressed.toByteArray();
         Path file = writeFile("a.jsonl.gz", "");
-        Files.write(file, Bytes.concat(member, member, new byte[512], member, new byte[9]));
+        Files.write(file, Bytes.concat(member, member, new byte[512], member, new byte[9], "\r\n".getBytes(UTF_8)));
         assertThat(readRows()).hasSize(3000);
 
         byte[] damaged = member.clone();
@@ -183,7 +202,8 @@ class TextMisreadTest extends TextTableFixture {
 
     private Path writeLateValue(String name, String line, String lastLine) throws IOException {
         return writeFile(
-                name, (name.endsWith(".csv") ? "id,c" : line) + "\n" + (line + "\n").repeat(50_000) + lastLine);
+                name,
+                (name.endsWith(".csv") ? "id,c" : line) + "\n" + (line + "\n").repeat(50_000) + expandText(lastLine));
     }
 
     private static String expandText(String text) {

@@ -4,11 +4,13 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,61 @@ class LocalListingTest {
             }
         });
         assertThat(files).hasSize(3).allMatch(file -> file.location().endsWith(".csv"));
+    }
+
+    @Test
+    void failsIfAFileIsRenamedDuringEveryWalk() throws IOException {
+        Files.writeString(root.resolve("a"), "1");
+        assertThatThrownBy(() -> storage.listFiles(root.toString(), name -> {
+                    moveIfExists(root.resolve(name), root.resolve(name + "a"));
+                    return true;
+                }))
+                .hasMessageContaining("was removed or renamed");
+    }
+
+    @Test
+    void ignoresRenamedTemporaryFilesButNotDirectoriesOfSuchNames() throws IOException {
+        writeFiles("directory.tmp", ".csv", "1");
+        Files.writeString(root.resolve("upload1.tmp"), "1");
+        List<FileEntry> files = storage.listFiles(
+                root.toString(),
+                name -> {
+                    if (name.startsWith("upload")) {
+                        moveIfExists(
+                                root.resolve(name),
+                                root.resolve(name.equals("upload1.tmp") ? "upload2.tmp" : "upload1.tmp"));
+                    }
+                    return true;
+                },
+                name -> name.endsWith(".tmp"));
+        assertThat(files).hasSize(3);
+    }
+
+    @Test
+    @ExpectedFailure("listing-omits-file-moved-between-directories")
+    void listsAFileThatMovesIntoADirectoryThatWasAlreadyRead() throws IOException {
+        writeFiles("p=1", ".csv", "1");
+        writeFiles("p=2", ".csv", "1");
+        List<Path> directories = new ArrayList<>();
+        List<FileEntry> files = storage.listFiles(root.toString(), name -> {
+            if (name.startsWith("p=") && directories.add(root.resolve(name)) && directories.size() == 2) {
+                moveIfExists(
+                        directories.getLast().resolve("a.csv"),
+                        directories.getFirst().resolve("d.csv"));
+            }
+            return true;
+        });
+        assertThat(files).hasSize(6);
+    }
+
+    private static void moveIfExists(Path source, Path target) {
+        try {
+            if (Files.exists(source)) {
+                Files.move(source, target);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @Test

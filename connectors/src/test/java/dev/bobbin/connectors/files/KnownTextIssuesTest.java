@@ -1,0 +1,45 @@
+package dev.bobbin.connectors.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.bobbin.testing.ExpectedFailure;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class KnownTextIssuesTest extends TextTableFixture {
+    @Test
+    @ExpectedFailure("csv-pandas-null-becomes-empty-string")
+    void readsTheQuotedNullOfPandasInOneColumn() throws IOException {
+        writeFile("a.csv", "city\nLeeds\n\"\"\nYork\n");
+        assertThat(formatRows()).isEqualTo("Leeds~NULL~York");
+    }
+
+    @Test
+    @ExpectedFailure("csv-pandas-null-becomes-empty-string")
+    void readsTheQuotedNullOfPandasBesideUnquotedNumbers() throws IOException {
+        writeFile("a.csv", "\"id\",\"city\"\n1,\"Leeds\"\n2,\"\"\n");
+        assertThat(formatRows()).isEqualTo("1,Leeds~2,NULL");
+    }
+
+    @Test
+    void nullValuesDeclaresQuotedEmptyCellsAsNull() throws IOException {
+        writeFile("_schema.json", "{\"nullValues\": [\"\"]}");
+        writeFile("a.csv", "city\nLeeds\n\"\"\nYork\n");
+        assertThat(formatRows()).isEqualTo("Leeds~NULL~York");
+    }
+
+    @Test
+    @ExpectedFailure("csv-late-values-refused")
+    void readsALateNumberThatPrecedesTheTextOfItsColumn() throws IOException {
+        writeFile("a.csv", "id,note\n" + "1,\n".repeat(50_000) + "2,4711\n3,late\n");
+        assertThatCode(this::readRows).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("csv-clear-headers-refused")
+    void readsCapitalizedNamesBelowATitleOfOneWord() throws IOException {
+        writeFile("a.csv", "Depots\n\nName;City\nA;Leeds\nB;York\n");
+        assertThatCode(this::readRows).doesNotThrowAnyException();
+    }
+}

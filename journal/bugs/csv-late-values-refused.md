@@ -1,0 +1,8 @@
+# Values after the inspected rows were refused needlessly
+
+- **Found by:** An independent tester of the fixes of file tables, on real clusters. 0.2.0 did not show it.
+- **Symptom:** `4711` after `damaged` in a sparse column, and `1e+05` in a `bigint` column, failed the query.
+- **Cause:** Each late value was judged alone, and every exponent counted as a possible code.
+- **Fix:** After a split has read text in a column without a sampled value, it accepts every value there. An integer with `e+` is a `bigint`.
+- **Cost:** Still open: a number before the first text of its split is refused. `7.00` in a `bigint` and a date in a `timestamp` stay errors, because they could change the type.
+- **Test:** `TextMisreadTest`, and an expected failure in `KnownTextIssuesTest`.
