@@ -30,6 +30,13 @@ class KnownTextIssuesTest extends TextTableFixture {
     }
 
     @Test
+    @ExpectedFailure("csv-zero-spellings-make-amounts-text")
+    void readsFractionsBesideListsOfExactlyTwoIds() throws IOException {
+        writeFile("a.csv", "weight,stops\n10.234,\"3,7\"\n9.567,\"4,12\"\n");
+        assertThat(describeColumns()).isEqualTo("weight double, stops varchar");
+    }
+
+    @Test
     @ExpectedFailure("csv-late-values-refused")
     void readsALateNumberThatPrecedesTheTextOfItsColumn() throws IOException {
         writeFile("a.csv", "id,note\n" + "1,\n".repeat(50_000) + "2,4711\n3,late\n");

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.parquet.type;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.Catalog;
@@ -10,6 +11,7 @@ import dev.bobbin.connectors.parquet.DuckDb;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.vector.BytesVector;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -53,6 +55,13 @@ class UnreadableColumnTest {
         assertThatThrownBy(this::readRows).hasMessageContainingAll(file.toString(), "not a time of day");
         Files.writeString(file.resolveSibling("_schema.json"), "{\"columns\": {\"delay\": \"bigint\"}}");
         assertThat(readRows()).containsExactly(List.of(Value.of(micros)));
+    }
+
+    @Test
+    @ExpectedFailure("parquet-end-of-day-refused")
+    void readsTheEndOfDayTimeOfDuckDb() throws IOException {
+        DuckDb.writeParquet(root.resolve("s/t/a.parquet"), "SELECT TIME '24:00:00' AS closing_time", "");
+        assertThatCode(this::readRows).doesNotThrowAnyException();
     }
 
     @Test
