@@ -13,6 +13,7 @@ import dev.bobbin.connectors.storage.MountChecks;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -40,7 +41,8 @@ public final class CatalogLoader {
                 new GeneratorCatalog(
                         "freight", scale -> FreightGenerator.createAll(scale, FreightGenerator.DEFAULT_SEED)));
         FooterCache footers = new FooterCache();
-        Map<String, WritableIcebergCatalog> sharedCatalogs = new TreeMap<>();
+        Map<String, WritableIcebergCatalog> icebergCatalogs = new TreeMap<>();
+        Set<String> sharedNames = new TreeSet<>();
         for (String name : findCatalogNames(configuration)) {
             if (catalogs.containsKey(name) || name.equals(SYSTEM_CATALOG)) {
                 throw new ConfigurationException("Invalid key %s: catalog '%s' is built in"
@@ -52,13 +54,18 @@ public final class CatalogLoader {
             CatalogSettings settings = new CatalogSettings(name, configuration, mountChecks);
             Catalog catalog = settings.createCatalog(
                     footers,
-                    () -> sharedCatalogs.entrySet().stream()
+                    () -> icebergCatalogs.entrySet().stream()
                             .filter(peer -> !peer.getKey().equals(name))
+                            // Either catalog may hold the registration, and the other one the original.
+                            .filter(peer -> sharedNames.contains(name) || sharedNames.contains(peer.getKey()))
                             .flatMap(peer -> peer.getValue().listRelationSummaries().stream())
                             .toList());
             catalogs.put(name, catalog);
+            if (catalog instanceof WritableIcebergCatalog iceberg) {
+                icebergCatalogs.put(name, iceberg);
+            }
             if (settings.acceptsRegistrations()) {
-                sharedCatalogs.put(name, (WritableIcebergCatalog) catalog);
+                sharedNames.add(name);
             }
         }
         return Catalogs.of(catalogs);

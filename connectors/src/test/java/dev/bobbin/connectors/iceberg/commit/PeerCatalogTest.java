@@ -56,6 +56,13 @@ class PeerCatalogTest extends CatalogFixture {
     }
 
     @Test
+    void aDropOfTheRegistrationKeepsTheOriginalsFiles() {
+        peer.execute(peer.prepareDrop("t"));
+
+        assertThat(original.readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(0, 4));
+    }
+
+    @Test
     void expiryKeepsThePeersFiles() {
         assertThat(expireAllRows()).singleElement().asString().contains("another table refers to them");
 
