@@ -95,7 +95,7 @@ public final class GatewayNode implements AutoCloseable {
         PendingCancellations cancellations = new PendingCancellations(database, settings);
         components.register(cancellations::close);
         components.register(new CommitLeaseRenewer(clusters, cancellations)::close);
-        PendingStarts starts = new PendingStarts(clusters, cancellations);
+        PendingStarts starts = new PendingStarts(database, settings, cancellations);
         components.register(starts::close);
         new StatementProxy(
                         configuration,

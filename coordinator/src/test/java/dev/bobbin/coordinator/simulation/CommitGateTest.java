@@ -68,4 +68,16 @@ class CommitGateTest {
         assertThat(client.failure.message()).contains("query_max_run_time");
         assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
     }
+
+    @Test
+    void theCommitTimeoutExcludesTheWaitForTheLease() {
+        SimulatedClient client = cluster.submit(INSERT, SESSION, 0L);
+        cluster.events.runFor(15 * 60_000);
+        assertStaysUncommitted(client);
+
+        var _ = renewLease(renewLease(CommitLeaseToken.NONE));
+        cluster.runUntilDone(client);
+        assertThat(client.failure).isNull();
+        assertThat(cluster.catalog.isCommitted(client.queryId)).isTrue();
+    }
 }

@@ -18,6 +18,8 @@ import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,12 +27,15 @@ import java.util.Set;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Delivers the cancellations that no leader has confirmed, because Java clients send one only once. They are in the store, so
  * any gateway delivers them after a crash. {@link CommitLeaseRenewer} orders them before the commits of their queries.
  */
 public final class PendingCancellations implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PendingCancellations.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
@@ -60,9 +65,11 @@ public final class PendingCancellations implements AutoCloseable {
     private final SettingsLoader settings;
     private final PeriodicTask task;
 
-    /** The stored rows that this gateway has added or read, so that a poll never waits for the store. */
+    /** The cancellations that this gateway has received or read, so that a poll never waits for the store. */
     private final SetMultimap<QueryId, Cancellation> undelivered =
             Multimaps.synchronizedSetMultimap(HashMultimap.create());
+
+    private final Set<String> invalidQueryIds = Sets.newConcurrentHashSet();
 
     /** Null unless the latest periodic read of the store has failed. */
     private volatile @Nullable Deadline storeOutageDeadline;
@@ -95,12 +102,13 @@ public final class PendingCancellations implements AutoCloseable {
                 queryId,
                 request.pathAndQuery(),
                 Strings.nullToEmpty(request.headers().get(ProtocolHeaders.REQUIRED_OWNER)));
+        // If the store fails, the client gets status 503, which Java clients ignore. This gateway still delivers it.
+        undelivered.put(queryId, cancellation);
         database.update(
                 "INSERT INTO pending_cancellation (query_id, page_path, required_owner) VALUES (?, ?, ?)",
                 queryId.value(),
                 cancellation.pagePath(),
                 cancellation.requiredOwner());
-        undelivered.put(queryId, cancellation);
     }
 
     /**
@@ -131,10 +139,26 @@ public final class PendingCancellations implements AutoCloseable {
         return true;
     }
 
+    /** Skips a row that names no query, because it would otherwise stop the commits of all clusters. */
     private List<Cancellation> readCancellations() {
-        return database.query(
-                "SELECT DISTINCT query_id, page_path, required_owner FROM pending_cancellation",
-                row -> new Cancellation(new QueryId(row.getString(1)), row.getString(2), row.getString(3)));
+        return database
+                .query(
+                        "SELECT DISTINCT query_id, page_path, required_owner FROM pending_cancellation",
+                        this::decodeCancellation)
+                .stream()
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private Optional<Cancellation> decodeCancellation(ResultSet row) throws SQLException {
+        String queryId = row.getString(1);
+        if (!QueryId.isValid(queryId)) {
+            if (invalidQueryIds.add(queryId)) {
+                LOG.warn("Ignoring a row of table pending_cancellation with the invalid query_id '{}'", queryId);
+            }
+            return Optional.empty();
+        }
+        return Optional.of(new Cancellation(new QueryId(queryId), row.getString(2), row.getString(3)));
     }
 
     private void deliverCancellations() throws InterruptedException {
@@ -158,15 +182,20 @@ public final class PendingCancellations implements AutoCloseable {
         }
     }
 
-    /** Returns whether a leader has answered, or the cluster was removed. */
+    /** Returns whether a leader has answered, the cluster was removed, or the request can never be sent. */
     private boolean deliverCancellation(Cancellation cancellation) throws InterruptedException {
         Optional<Cluster> cluster = settings.findCluster(cancellation.queryId().getClusterId());
-        return cluster.isEmpty()
-                || cluster.get()
-                        .getLeader()
-                        .sendOnce(cancellation.createRequest(), Deadline.after(REQUEST_TIMEOUT))
-                        .filter(reply -> !HttpStatus.isServerError(reply.status()))
-                        .isPresent();
+        try {
+            return cluster.isEmpty()
+                    || cluster.get()
+                            .getLeader()
+                            .sendOnce(cancellation.createRequest(), Deadline.after(REQUEST_TIMEOUT))
+                            .filter(reply -> !HttpStatus.isServerError(reply.status()))
+                            .isPresent();
+        } catch (IllegalArgumentException e) {
+            LOG.warn("Dropping a cancellation of query {} whose request is invalid", cancellation.queryId(), e);
+            return true;
+        }
     }
 
     @Override

@@ -1,58 +1,111 @@
 package dev.bobbin.gateway.api;
 
+import com.google.common.base.Strings;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
-import dev.bobbin.gateway.cluster.ClusterRegistry;
+import dev.bobbin.gateway.routing.SettingsLoader;
+import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
+import dev.bobbin.http.protocol.ProtocolHeaders;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jetty.http.HttpFields;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The queries whose first poll may have reached no leader. The next leader starts those that are detached, because their clients
- * may have left.
+ * may have left. They are in the store, so any gateway delivers them after a restart.
  */
 public final class PendingStarts implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PendingStarts.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-    private final ClusterRegistry clusters;
+    /** From this number of starts on, only those of live queries are added. Only a leader can validate the others. */
+    private static final int MAX_UNVALIDATED_START_COUNT = 10_000;
+
+    /** @param requiredOwner empty for an administrator */
+    private record Start(QueryId queryId, String requiredOwner) {
+        OutgoingRequest createRequest() {
+            HttpFields headers = requiredOwner.isEmpty()
+                    ? HttpFields.EMPTY
+                    : HttpFields.build().add(ProtocolHeaders.REQUIRED_OWNER, requiredOwner);
+            return new OutgoingRequest("POST", CoordinatorPaths.QUERIES + "/" + queryId + "/start", headers, "");
+        }
+    }
+
+    private final Database database;
+    private final SettingsLoader settings;
     private final PendingCancellations cancellations;
-    private final Map<QueryId, OutgoingRequest> requests = new ConcurrentHashMap<>();
+    private final Set<Start> undelivered = ConcurrentHashMap.newKeySet();
     private final PeriodicTask task;
 
-    public PendingStarts(ClusterRegistry clusters, PendingCancellations cancellations) {
-        this.clusters = clusters;
+    public PendingStarts(Database database, SettingsLoader settings, PendingCancellations cancellations) {
+        this.database = database;
+        this.settings = settings;
         this.cancellations = cancellations;
         task = new PeriodicTask("deliver-starts", INTERVAL, this::deliverStarts).start();
     }
 
-    /** Ignores a query that is not live, which bounds the memory. The leader checks the owner in {@code ownerHeaders}. */
+    /** The start is on disk when this returns, unless the store is down. The leader checks the owner in {@code ownerHeaders}. */
     void addStart(Cluster cluster, QueryId queryId, HttpFields ownerHeaders) {
-        if (cluster.getLiveQueries().contains(queryId)) {
-            requests.putIfAbsent(
-                    queryId,
-                    new OutgoingRequest("POST", CoordinatorPaths.QUERIES + "/" + queryId + "/start", ownerHeaders, ""));
+        Start start = new Start(queryId, Strings.nullToEmpty(ownerHeaders.get(ProtocolHeaders.REQUIRED_OWNER)));
+        if ((undelivered.size() < MAX_UNVALIDATED_START_COUNT
+                        || cluster.getLiveQueries().contains(queryId))
+                && undelivered.add(start)) {
+            try {
+                database.update(
+                        "INSERT INTO pending_start (query_id, required_owner) VALUES (?, ?)",
+                        queryId.value(),
+                        start.requiredOwner());
+            } catch (StoreUnavailableException e) {
+                LOG.warn("The start of query {} is only in memory: {}", queryId, e.getMessage());
+            }
         }
     }
 
     private void deliverStarts() throws InterruptedException {
-        for (Map.Entry<QueryId, OutgoingRequest> entry : Map.copyOf(requests).entrySet()) {
-            Optional<Cluster> cluster = clusters.find(entry.getKey().getClusterId());
-            if (cluster.isEmpty()
-                    || (cancellations.deliverBeforePoll(entry.getKey())
-                            && cluster.get()
-                                    .getLeader()
-                                    .sendOnce(entry.getValue(), Deadline.after(REQUEST_TIMEOUT))
-                                    .isPresent())) {
-                requests.remove(entry.getKey());
+        // Delivery comes first, so that it does not depend on the store.
+        List<Start> delivered = new ArrayList<>();
+        for (Start start : undelivered) {
+            if (deliverStart(start)) {
+                undelivered.remove(start);
+                delivered.add(start);
             }
         }
+        database.updateAll(
+                "DELETE FROM pending_start WHERE query_id = ? AND required_owner = ?",
+                delivered.stream()
+                        .map(start -> new Object[] {start.queryId().value(), start.requiredOwner()})
+                        .toList());
+        for (Map.Entry<String, String> row : database.query(
+                "SELECT query_id, required_owner FROM pending_start",
+                row -> Map.entry(row.getString(1), row.getString(2)))) {
+            if (QueryId.isValid(row.getKey())) {
+                undelivered.add(new Start(new QueryId(row.getKey()), row.getValue()));
+            }
+        }
+    }
+
+    /** Returns whether a leader has answered, or the cluster was removed. */
+    private boolean deliverStart(Start start) throws InterruptedException {
+        Optional<Cluster> cluster = settings.findCluster(start.queryId().getClusterId());
+        return cluster.isEmpty()
+                || (cancellations.deliverBeforePoll(start.queryId())
+                        && cluster.get()
+                                .getLeader()
+                                .sendOnce(start.createRequest(), Deadline.after(REQUEST_TIMEOUT))
+                                .isPresent());
     }
 
     @Override

@@ -7,7 +7,6 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.Failure;
-import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
@@ -106,7 +105,7 @@ public final class StatementProxy {
         routes.add(
                 "DELETE",
                 QueuedQuery.PATH,
-                call -> holdWhileStoreIsDown(call, _ -> cancelQueued(getQueuedQuery(call))));
+                call -> holdWhileStoreIsDown(call, _ -> cancelQueued(call, createSlugCheck(call))));
         routes.add("GET", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::attachQuery));
         routes.add("HEAD", StatementResponse.ATTACH_PATH, this::acknowledgeHeartbeat);
         routes.add("DELETE", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::cancelAttached));
@@ -250,7 +249,7 @@ public final class StatementProxy {
 
     private HttpReply cancelAttached(HttpCall call) throws InterruptedException {
         if (hasQueueId(call)) {
-            return cancelQueued(getQueuedQuery(call, _ -> true));
+            return cancelQueued(call, _ -> true);
         }
         Principal principal = authenticator.authenticate(call);
         QueryId queryId = call.getQueryId();
@@ -260,9 +259,16 @@ public final class StatementProxy {
         return reply.status() == HttpStatus.CONFLICT_409 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204) : reply;
     }
 
-    private HttpReply cancelQueued(QueuedQuery query) throws InterruptedException {
-        Optional<QueueOutcome> registration =
-                queue.failIfWaiting(query, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled"));
+    /** Java clients ignore the status of a cancellation, so one that the store fails is repeated here. */
+    private HttpReply cancelQueued(HttpCall call, Predicate<QueuedQuery> condition) throws InterruptedException {
+        Principal principal = authenticator.authenticate(call);
+        Optional<QueueOutcome> registration;
+        try {
+            registration = queue.failIfWaiting(getQueuedQuery(call, condition), QueryQueue.CANCELLATION);
+        } catch (StoreUnavailableException e) {
+            queue.deferCancellation(call.getQueryId(), condition.and(query -> principal.hasAccess(query.getUser())));
+            throw e;
+        }
         if (registration.isEmpty()) {
             return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
         }
@@ -308,7 +314,7 @@ public final class StatementProxy {
         if (outage.compareTo(failoverTimeout) > 0) {
             return relay(response.fail(Failure.of(
                     timeoutCode,
-                    "%s: the outage of %d s exceeds %s"
+                    "%s: the outage of %d s exceeds %s. The outcome is unknown: the statement may still take effect"
                             .formatted(reason, outage.toSeconds(), GatewayConfig.FAILOVER_TIMEOUT.name()))));
         }
         heldPolls.increment();
@@ -317,8 +323,12 @@ public final class StatementProxy {
     }
 
     private QueuedQuery getQueuedQuery(HttpCall call) throws InterruptedException {
+        return getQueuedQuery(call, createSlugCheck(call));
+    }
+
+    private static Predicate<QueuedQuery> createSlugCheck(HttpCall call) {
         byte[] slug = call.getPathParameter("slug").getBytes(UTF_8);
-        return getQueuedQuery(call, query -> MessageDigest.isEqual(query.slug().getBytes(UTF_8), slug));
+        return query -> MessageDigest.isEqual(query.slug().getBytes(UTF_8), slug);
     }
 
     private QueuedQuery getQueuedQuery(HttpCall call, Predicate<QueuedQuery> condition) throws InterruptedException {

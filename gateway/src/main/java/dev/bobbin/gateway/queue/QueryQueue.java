@@ -16,6 +16,7 @@ import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
 import dev.bobbin.gateway.routing.Dispatcher;
 import dev.bobbin.gateway.store.CorruptRecordException;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
 import dev.bobbin.http.HttpReply;
@@ -35,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +53,9 @@ public final class QueryQueue implements AutoCloseable {
     private static final Duration CLEANUP_INTERVAL = Duration.ofMinutes(1);
     private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
     public static final String PRECEDING_QUERIES_REASON = "Earlier queries are waiting in the gateway";
+    public static final Failure CANCELLATION = Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled");
+
+    private record DeferredCancellation(QueryId queryId, Predicate<QueuedQuery> authorization) {}
 
     private record Entry(QueuedQuery query, CountDownLatch resolved, AtomicReference<String> waitReason) {}
 
@@ -60,6 +65,11 @@ public final class QueryQueue implements AutoCloseable {
     private final int capacity;
     private final Duration timeout;
     private final Map<QueryId, Entry> entries = new ConcurrentHashMap<>();
+
+    // The requests of clients that arrived while the store was unavailable.
+    private final Set<QueryId> deferredStarts = ConcurrentHashMap.newKeySet();
+    private final Set<DeferredCancellation> deferredCancellations = ConcurrentHashMap.newKeySet();
+
     private final PeriodicTask dispatchTask;
     private Deadline nextCleanup = Deadline.after(CLEANUP_INTERVAL);
 
@@ -115,7 +125,12 @@ public final class QueryQueue implements AutoCloseable {
     /** Returns the response to a poll: the query's outcome as soon as it has one, or else a wait reply after {@code maxWait}. */
     public HttpReply poll(QueuedQuery query, Duration maxWait) throws InterruptedException {
         if (query.isDetached()) {
-            store.requestStart(query.queryId());
+            try {
+                store.requestStart(query.queryId());
+            } catch (StoreUnavailableException e) {
+                // The poll must not fail, because an earlier one may have stored the request.
+                deferredStarts.add(query.queryId());
+            }
         }
         return awaitOutcome(query, maxWait)
                 .map(QueueOutcome::toReply)
@@ -148,6 +163,36 @@ public final class QueryQueue implements AutoCloseable {
         return failQuery(query, failure)
                 ? Optional.empty()
                 : store.findOutcome(query.queryId()).filter(outcome -> outcome.clusterQueryId() != null);
+    }
+
+    /**
+     * Cancels the query when the store is available again, before this gateway dispatches or starts it. The queue's capacity
+     * bounds the number of such requests, whose query may not exist.
+     */
+    public void deferCancellation(QueryId queryId, Predicate<QueuedQuery> authorization) {
+        if (deferredCancellations.size() < capacity) {
+            deferredCancellations.add(new DeferredCancellation(queryId, authorization));
+        }
+    }
+
+    /** A cancellation of a registered query stays deferred until a leader answers. */
+    private void applyDeferredCancellations() throws InterruptedException {
+        for (DeferredCancellation cancellation : deferredCancellations) {
+            try {
+                Optional<QueueOutcome> registration = find(cancellation.queryId())
+                        .filter(cancellation.authorization())
+                        .flatMap(query -> failIfWaiting(query, CANCELLATION));
+                Optional<Cluster> cluster = registration.flatMap(this::findCluster);
+                if (cluster.isEmpty()
+                        || sendToLeader(
+                                cluster.get(), registration.orElseThrow().createCancelRequest())) {
+                    deferredCancellations.remove(cancellation);
+                }
+            } catch (CorruptRecordException e) {
+                LOG.warn("Dropping the cancellation of query {}", cancellation.queryId(), e);
+                deferredCancellations.remove(cancellation);
+            }
+        }
     }
 
     public List<QuerySummary> listWaiting() {
@@ -194,6 +239,7 @@ public final class QueryQueue implements AutoCloseable {
         List<QueryId> waiting = store.listWaiting();
         waiting.forEach(resolvedElsewhere::remove);
         resolvedElsewhere.forEach(this::adoptOutcome);
+        applyDeferredCancellations();
         // Capacity that becomes free during this pass must not let a later query overtake an earlier one.
         Map<List<String>, String> waitReasonsByUserAndGroup = new HashMap<>();
         CorruptRecordException corruption = null;
@@ -324,7 +370,15 @@ public final class QueryQueue implements AutoCloseable {
 
     /** Starts the registered queries that may have lost their client. The request stays in the store until a leader answers. */
     private void startDetachedQueries() throws InterruptedException {
+        for (QueryId queryId : deferredStarts) {
+            store.requestStart(queryId);
+            deferredStarts.remove(queryId);
+        }
         for (QueryId queryId : store.listPendingStarts()) {
+            if (deferredCancellations.stream()
+                    .anyMatch(cancellation -> cancellation.queryId().equals(queryId))) {
+                continue;
+            }
             Optional<QueueOutcome> outcome = store.findOutcome(queryId);
             Optional<Cluster> cluster = outcome.flatMap(this::findCluster);
             if (cluster.isEmpty() || sendStart(cluster.get(), outcome.orElseThrow())) {
@@ -334,11 +388,15 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     private static boolean sendStart(Cluster cluster, QueueOutcome outcome) throws InterruptedException {
+        return sendToLeader(
+                cluster,
+                OutgoingRequest.of("POST", CoordinatorPaths.QUERIES + "/" + outcome.clusterQueryId() + "/start"));
+    }
+
+    /** Returns whether a leader has answered. */
+    private static boolean sendToLeader(Cluster cluster, OutgoingRequest request) throws InterruptedException {
         return cluster.getLeader()
-                .sendOnce(
-                        OutgoingRequest.of(
-                                "POST", CoordinatorPaths.QUERIES + "/" + outcome.clusterQueryId() + "/start"),
-                        Deadline.after(Dispatcher.REGISTRATION_TIMEOUT))
+                .sendOnce(request, Deadline.after(Dispatcher.REGISTRATION_TIMEOUT))
                 .filter(reply -> !HttpStatus.isServerError(reply.status()))
                 .isPresent();
     }

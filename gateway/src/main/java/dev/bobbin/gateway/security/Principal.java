@@ -24,8 +24,12 @@ public record Principal(String user, boolean authenticated, boolean admin) {
         }
     }
 
+    public boolean hasAccess(String owner) {
+        return admin || user.equals(owner);
+    }
+
     public void requireAccess(QueryId queryId, String owner) {
-        if (!admin && !user.equals(owner)) {
+        if (!hasAccess(owner)) {
             throw new HttpStatusException(
                     HttpStatus.FORBIDDEN_403, "Query %s does not belong to user %s".formatted(queryId, user));
         }

@@ -194,4 +194,20 @@ class GatewayFailoverTest {
         Await.until(() -> deployment.getQuery(detached).started);
         assertThat(deployment.getQuery(attended).started).isFalse();
     }
+
+    @Test
+    void startsADetachedQueryWhoseOnlyPollWasHeldByARestartedGateway() {
+        start(Map.of());
+        JsonNode detached =
+                client.withHeader("X-Trino-Session", "detached=true").post("wait");
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        // This gateway has never listed the query.
+        deployment.stopGateway("gateway");
+        deployment.startGateway("gateway").poll(detached);
+        deployment.stopGateway("gateway");
+        deployment.startGateway("gateway");
+        cluster.setLeader(1);
+
+        Await.until(() -> deployment.getQuery(detached).started);
+    }
 }

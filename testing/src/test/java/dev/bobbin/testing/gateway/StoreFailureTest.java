@@ -1,5 +1,6 @@
 package dev.bobbin.testing.gateway;
 
+import static dev.bobbin.testing.gateway.RawClient.getErrorName;
 import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +11,14 @@ import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,5 +69,112 @@ class StoreFailureTest {
         cluster.setLeader(1);
         Await.until(endedAtRenewal::isDone);
         assertThat(endedAtRenewal).isCompletedWithValue(true);
+    }
+
+    @Test
+    void aWaitingDetachedQueryOutlastsAnOutageAndStartsWithoutItsClient() throws SQLException {
+        deployment.properties.put("gateway.failover-timeout", "1ms");
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = enqueueDetachedQuery(client);
+        startQueueOutage();
+        assertThat(client.poll(queued).has("error")).isFalse();
+
+        endQueueOutage();
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        Await.until(() -> deployment.clusters.getFirst().countStarted() == 1);
+    }
+
+    @Test
+    void aGatewayThatCannotReadAWaitingQueryReportsAnUnknownOutcome() throws SQLException {
+        deployment.properties.put("gateway.failover-timeout", "1ms");
+        JsonNode queued = enqueueDetachedQuery(deployment.startReadyGateway("first"));
+        deployment.stopGateway("first");
+        startQueueOutage();
+        RawClient client = deployment.startReadyGateway("first");
+
+        assertThat(client.finish(queued).requiredAt("/error/message").asString())
+                .contains("The outcome is unknown");
+    }
+
+    @Test
+    void aCancellationOfAWaitingQueryTakesEffectAfterAnOutage() throws SQLException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = cancelDuringQueueOutage(client);
+        endQueueOutage();
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        assertThat(client.finish(queued).at("/error/errorName").asString("no error"))
+                .isEqualTo("USER_CANCELED");
+        assertThat(deployment.clusters.getFirst().countStarted()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("A cancellation that the store has failed is only in the memory of one gateway")
+    void aCancellationDuringAnOutageSurvivesARestart() throws SQLException {
+        JsonNode queued = cancelDuringQueueOutage(deployment.startReadyGateway("first"));
+        deployment.stopGateway("first");
+        endQueueOutage();
+        RawClient client = deployment.startReadyGateway("first");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        assertThat(client.finish(queued).at("/error/errorName").asString("no error"))
+                .isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void aCancellationThatCannotBeSavedReachesTheNextLeader() throws SQLException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode running = client.poll(client.post("wait"));
+        executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(503);
+        cluster.setLeader(1);
+
+        Await.until(() -> client.poll(running).has("error"));
+        assertThat(getErrorName(client.poll(running))).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void anUndecodableCancellationDoesNotStopTheCommitLease() throws SQLException {
+        deployment.startReadyGateway("first").sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        deployment.stopGateway("first");
+        executeInStore("INSERT INTO pending_cancellation VALUES ('?', '/v1', ''), ('q_c1', '/v1/% %zz', '')");
+        AtomicInteger renewalCount = new AtomicInteger();
+        deployment.clusters.getFirst().leaseListener = renewalCount::incrementAndGet;
+        deployment.startGateway("second");
+
+        // One renewal of the stopped gateway may still arrive.
+        Await.until(() -> renewalCount.get() > 1);
+    }
+
+    private static JsonNode enqueueDetachedQuery(RawClient client) {
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        return client.withHeader("X-Trino-Session", "detached=true").post("pages 1");
+    }
+
+    private JsonNode cancelDuringQueueOutage(RawClient client) throws SQLException {
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        startQueueOutage();
+        assertThat(client.getStatus("DELETE", getNextPath(queued))).isEqualTo(503);
+        return queued;
+    }
+
+    private void startQueueOutage() throws SQLException {
+        executeInStore("ALTER TABLE queued_query RENAME COLUMN query_id TO unreadable");
+    }
+
+    private void endQueueOutage() throws SQLException {
+        executeInStore("ALTER TABLE queued_query RENAME COLUMN unreadable TO query_id");
+    }
+
+    private void executeInStore(String sql) throws SQLException {
+        Properties properties = new Properties();
+        properties.setProperty("busy_timeout", "60000");
+        try (Connection connection =
+                        DriverManager.getConnection(deployment.properties.get("gateway.store.url"), properties);
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
     }
 }

@@ -16,6 +16,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.Backoff;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -39,12 +40,21 @@ public final class ChangeCommitter {
     /** A new leader looks for the outcome at least this long, even if the timeout has passed without a leader. */
     private static final long MIN_RESUMED_COMMIT_MILLIS = 60_000;
 
+    /** Bounds one wait for the commit lease. {@code remove_orphan_files} keeps the files of the waiting attempt for a day. */
+    private static final long MAX_LEASE_WAIT_MILLIS = Duration.ofHours(12).toMillis();
+
+    private static final long LEASE_WAIT_CHECK_INTERVAL_MILLIS = 1000;
+
     private static final class Commit {
         final Query query;
         /** Fails when this leader can grant no more permits, so that no thread waits for one. */
         final CompletableFuture<Void> revocation = new CompletableFuture<>();
 
         int failedCallCount;
+        /** The end of the commit timeout, which each wait for the commit lease postpones by its duration. */
+        long deadlineMillis;
+
+        long permitRequestMillis;
 
         @Nullable
         Failure lastFailure;
@@ -81,8 +91,8 @@ public final class ChangeCommitter {
         } else if (query.hasPreparedChange() && !commits.containsKey(query.getId())) {
             Commit commit = new Commit(query);
             commits.put(query.getId(), commit);
-            QueryId queryId = query.getId();
-            context.schedule(queryId, getRemainingMillis(query), () -> onTimeout(queryId));
+            commit.deadlineMillis = context.getMillis() + getRemainingMillis(query);
+            context.schedule(query.getId(), getRemainingMillis(query), () -> checkDeadline(commit));
             callCatalog(commit);
         }
     }
@@ -98,6 +108,23 @@ public final class ChangeCommitter {
                 getChange(query).preparedEpochMillis() + timeoutMillis - context.getEpochMillis(),
                 Math.min(MIN_RESUMED_COMMIT_MILLIS, timeoutMillis),
                 timeoutMillis);
+    }
+
+    private void checkDeadline(Commit commit) {
+        if (commit.query.hasEnded()) {
+            return;
+        }
+        QueryId queryId = commit.query.getId();
+        long delayMillis = gate.isWaiting(commit.query)
+                ? Math.min(
+                        LEASE_WAIT_CHECK_INTERVAL_MILLIS,
+                        commit.permitRequestMillis + MAX_LEASE_WAIT_MILLIS - context.getMillis())
+                : commit.deadlineMillis - context.getMillis();
+        if (delayMillis > 0) {
+            context.schedule(queryId, delayMillis, () -> checkDeadline(commit));
+        } else {
+            onTimeout(queryId);
+        }
     }
 
     private void callCatalog(Commit commit) {
@@ -128,13 +155,17 @@ public final class ChangeCommitter {
     /** Runs on the calling thread. The record's commit proves that this coordinator still led after the request. */
     private CompletableFuture<Void> requestPermit(Commit commit) {
         CompletableFuture<Void> permit = commit.revocation.copy();
-        context.execute(() -> gate.runWhenOpen(
-                commit.query,
-                () -> context.getLog().append(new CommitPermitted(commit.query.getId()), () -> {
+        context.execute(() -> {
+            commit.permitRequestMillis = context.getMillis();
+            gate.runWhenOpen(commit.query, () -> {
+                commit.deadlineMillis += context.getMillis() - commit.permitRequestMillis;
+                context.getLog().append(new CommitPermitted(commit.query.getId()), () -> {
                     if (!commit.query.hasEnded()) {
                         permit.complete(null);
                     }
-                })));
+                });
+            });
+        });
         return permit;
     }
 
@@ -158,14 +189,15 @@ public final class ChangeCommitter {
             return;
         }
         Change change = getChange(commit.query);
-        String problem = "The catalog did not decide the %s of %s within %d s (%s)"
-                .formatted(
-                        change.plan().updateType(),
-                        change.plan().handle().target(),
-                        context.getSettings().commitTimeoutMillis() / 1000,
-                        gate.isWaiting(commit.query)
-                                ? "no gateway has confirmed that the query is not canceled"
-                                : commit.lastFailure == null ? "no response" : commit.lastFailure.message());
+        String problem = gate.isWaiting(commit.query)
+                ? "For %d s, no gateway has confirmed that the query is not canceled"
+                        .formatted(MAX_LEASE_WAIT_MILLIS / 1000)
+                : "The catalog did not decide the %s of %s within %d s (%s)"
+                        .formatted(
+                                change.plan().updateType(),
+                                change.plan().handle().target(),
+                                context.getSettings().commitTimeoutMillis() / 1000,
+                                commit.lastFailure == null ? "no response" : commit.lastFailure.message());
         if (commit.query.isCommitting()) {
             String message = "%s. It may or may not be committed; its idempotency key is %s"
                     .formatted(problem, change.plan().handle().idempotencyKey());
