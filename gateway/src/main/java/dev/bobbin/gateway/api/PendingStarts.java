@@ -77,7 +77,7 @@ public final class PendingStarts implements AutoCloseable {
     private void deliverStarts() throws InterruptedException {
         // Delivery comes first, so that it does not depend on the store.
         List<Start> delivered = new ArrayList<>();
-        for (Start start : undelivered) {
+        for (Start start : List.copyOf(undelivered)) {
             if (deliverStart(start)) {
                 undelivered.remove(start);
                 delivered.add(start);

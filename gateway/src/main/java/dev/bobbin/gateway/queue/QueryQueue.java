@@ -177,7 +177,7 @@ public final class QueryQueue implements AutoCloseable {
 
     /** A cancellation of a registered query stays deferred until a leader answers. */
     private void applyDeferredCancellations() throws InterruptedException {
-        for (DeferredCancellation cancellation : deferredCancellations) {
+        for (DeferredCancellation cancellation : List.copyOf(deferredCancellations)) {
             try {
                 Optional<QueueOutcome> registration = find(cancellation.queryId())
                         .filter(cancellation.authorization())
@@ -370,7 +370,7 @@ public final class QueryQueue implements AutoCloseable {
 
     /** Starts the registered queries that may have lost their client. The request stays in the store until a leader answers. */
     private void startDetachedQueries() throws InterruptedException {
-        for (QueryId queryId : deferredStarts) {
+        for (QueryId queryId : List.copyOf(deferredStarts)) {
             store.requestStart(queryId);
             deferredStarts.remove(queryId);
         }

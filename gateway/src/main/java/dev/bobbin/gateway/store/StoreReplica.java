@@ -25,7 +25,7 @@ final class StoreReplica {
     static final String COUNTER_TABLE = "write_counter";
 
     static final List<String> DATA_TABLES =
-            List.of("cluster_definition", "routing_rules", "queued_query", "pending_cancellation");
+            List.of("cluster_definition", "routing_rules", "queued_query", "pending_cancellation", "pending_start");
 
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
     private static final List<String> TABLES =
