@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jetty.http.HttpFields;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,7 +87,8 @@ public final class PendingStarts implements AutoCloseable {
         database.updateAll(
                 "DELETE FROM pending_start WHERE query_id = ? AND required_owner = ?",
                 delivered.stream()
-                        .map(start -> new Object[] {start.queryId().value(), start.requiredOwner()})
+                        .<@Nullable Object[]>map(
+                                start -> new Object[] {start.queryId().value(), start.requiredOwner()})
                         .toList());
         for (Map.Entry<String, String> row : database.query(
                 "SELECT query_id, required_owner FROM pending_start",
