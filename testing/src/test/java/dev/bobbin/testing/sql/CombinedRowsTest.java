@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,24 @@ class CombinedRowsTest {
 
         assertThat(executeQuery("SELECT DISTINCT point.lat, point.lon FROM target"))
                 .containsExactly("[10,20]");
+    }
+
+    @Test
+    void nestedRowInTheColumnsOrderIsStored() {
+        executeQuery("CREATE TABLE items (item row(id integer, owner row(name varchar, id integer)))");
+        executeQuery("INSERT INTO items VALUES NULL");
+        executeQuery("UPDATE items SET item = coalesce(item, ROW(3, ROW('y', 4)))");
+
+        assertThat(executeQuery("SELECT item.id, item.owner.id FROM items")).containsExactly("[3,4]");
+    }
+
+    @Test
+    @ExpectedFailure("unrelated-cast-hides-swapped-fields")
+    void castInAConditionDoesNotExcuseADisplacedField() {
+        StatementOutcome outcome = engine.execute(INSERT
+                + "SELECT coalesce(p, ROW(0, 0)) FROM source WHERE CAST(p AS row(bigint, bigint)) = ROW(20, 10)");
+
+        assertThat(outcome.errorName()).isEqualTo("TYPE_MISMATCH");
     }
 
     private List<String> executeQuery(String sql) {

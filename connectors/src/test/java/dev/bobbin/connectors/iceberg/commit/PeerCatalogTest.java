@@ -13,6 +13,7 @@ import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +81,18 @@ class PeerCatalogTest extends CatalogFixture {
                 .hasMessageContaining("Catalog peer failed");
 
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    @Test
+    @ExpectedFailure("unrelated-catalog-outage-keeps-erased-rows")
+    void anExpiryAfterThePeersOutageDeletesTheKeptFiles() throws IOException {
+        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/peer.db"));
+        var _ = expireAllRows();
+        connectCatalogs("jdbc:sqlite:" + root.resolve("empty.db"));
+        peer.createSchema("s");
+        original.execute(prepareFullExpiry("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
     /** Returns the warnings. */

@@ -25,6 +25,7 @@ import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.Lambda;
 import dev.bobbin.plan.expression.Expression.LambdaParameter;
 import dev.bobbin.plan.expression.Operators;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -96,8 +97,20 @@ public final class StoredValues {
                                 (stored, _) -> stored instanceof RowType storedRow
                                         && storedRow.fields().size()
                                                 == fromRow.fields().size()
+                                        && mayBeStoredIn(fromRow, storedRow, column)
                                         && (displacesField(from, stored)
                                                 || (displacesField(from, to) && displacesField(to, stored)))));
+    }
+
+    /** A row that has exactly the field names of one of the column's row types belongs there, and not in the others. */
+    private static boolean mayBeStoredIn(RowType row, RowType stored, Type column) {
+        return hasSameNames(row, stored)
+                || !containsPair(
+                        column, column, (other, _) -> other instanceof RowType otherRow && hasSameNames(row, otherRow));
+    }
+
+    private static boolean hasSameNames(RowType first, RowType second) {
+        return new HashSet<>(listNames(first)).equals(new HashSet<>(listNames(second)));
     }
 
     /** {@code value} is outside any lambda. */
