@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -308,9 +309,23 @@ final class JoinGraph {
             BitSet required = (BitSet) edge.vertices().clone();
             Expressions.getChildren(conjunct).stream()
                     .filter(CallProperties::needsGuard)
-                    .forEach(side -> required.or(findJoinableVertices(findVertices(List.of(side)))));
+                    .forEach(side -> required.or(findGuardVertices(findVertices(List.of(side)), edge)));
             edges.add(new Edge(conjunct, required, edge.sides()));
         }
+    }
+
+    /**
+     * Returns the vertices that {@code edge} waits for on its {@code side}. It waits for none if they have a key to its other side,
+     * because that key would make the edge a filter of a join that may be quadratic.
+     */
+    private BitSet findGuardVertices(BitSet side, Edge edge) {
+        BitSet guards = Columns.subtract(findJoinableVertices(side), edge.vertices());
+        BitSet otherSide = Columns.subtract(edge.vertices(), side);
+        boolean hasOtherKey = Stream.concat(
+                        classes.stream().map(EquivalenceClass::vertices),
+                        edges.stream().filter(other -> !other.sides().isEmpty()).map(Edge::vertices))
+                .anyMatch(joined -> joined.intersects(guards) && joined.intersects(otherSide));
+        return hasOtherKey ? new BitSet() : guards;
     }
 
     /** Returns {@code start} and the vertices that the keys and attachments so far can join to it, one at a time and without multiplying its rows. */

@@ -174,6 +174,22 @@ class GuardedExpressionTest {
     }
 
     @Test
+    void failingJoinKeyStaysAKeyBesideATableThatMatchesBothSides() {
+        try (LocalEngine engine = LocalEngine.createWithTables(List.of(
+                "CREATE TABLE t AS SELECT id, CAST(id AS varchar) code, id % 7 g, id % 30 d FROM UNNEST(sequence(0, 9999)) u(id)",
+                "CREATE TABLE r AS SELECT d, d % 7 g FROM UNNEST(sequence(0, 40)) u(d)"))) {
+            String plan = engine.execute(
+                            "EXPLAIN SELECT count(*) FROM t a JOIN t b ON a.id = CAST(b.code AS bigint) JOIN r ON r.g = a.g AND r.d = b.d")
+                    .rows()
+                    .getFirst()
+                    .get(0)
+                    .asString();
+
+            assertThat(plan).contains("HashJoin").doesNotContainPattern("Join.* where ");
+        }
+    }
+
+    @Test
     void failingConditionFailsForARowThatNothingDrops() {
         assertThat(ENGINE.execute(
                                 "SELECT count(*) FROM refs r JOIN kinds k ON k.kind = r.kind JOIN orders o ON o.id = CAST(r.text AS integer)")

@@ -29,7 +29,7 @@ class HungPeerCatalogTest extends CatalogFixture {
     @ExpectedFailure("hung-peer-catalog-blocks-drops")
     void anExpiryDoesNotWaitForAnUnrelatedCatalog() throws IOException {
         try (ExecutorService client = Executors.newSingleThreadExecutor();
-                ServerSocket peer = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+                ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Map<String, String> keys = new HashMap<>(Map.of(
                     "catalog.peer.type",
                     "iceberg-rest",
