@@ -3,6 +3,7 @@ package dev.bobbin.cli.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
+import dev.bobbin.cli.support.CommandException;
 import dev.bobbin.cli.support.ServerOptions;
 import dev.bobbin.cli.support.TextTable;
 import dev.bobbin.coordinator.api.ClusterStatus;
@@ -121,6 +122,11 @@ public final class AdminCommand {
             throws InterruptedException {
         ClusterAdmin cluster = new ClusterAdmin(new AdminClient(server), clusterId);
         cluster.drain(nodeId);
+        if (nodeId == null && cluster.areUnreadResultsUnknown()) {
+            throw new CommandException(
+                    "%s takes no new queries, but a gateway of release 0.2.0 or earlier cannot wait for unread results. Upgrade the gateways, and repeat this command before you empty the cluster"
+                            .formatted(clusterId));
+        }
         if (nodeId == null && wait) {
             cluster.reportBlockingQueries(this::print);
         } else if (nodeId == null) {
@@ -128,15 +134,6 @@ public final class AdminCommand {
         }
         if (wait) {
             cluster.awaitDrained(nodeId);
-        }
-        if (nodeId == null && cluster.areUnreadResultsUnknown()) {
-            spec.commandLine()
-                    .getErr()
-                    .printf(
-                            "Warning: %s or the gateway runs release 0.2.0 or earlier, whose drain does not wait for unread results."
-                                    + " Have the results of detached queries read before you empty the cluster, or they are lost.%n",
-                            clusterId)
-                    .flush();
         }
         print(requireNonNullElse(nodeId, clusterId) + " is " + cluster.fetchState(nodeId) + "\n");
     }

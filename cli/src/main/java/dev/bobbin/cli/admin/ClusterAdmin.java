@@ -73,7 +73,7 @@ final class ClusterAdmin {
                                 ""));
     }
 
-    /** Returns whether the cluster drains, and it or the gateway runs a release that does not list unread results. */
+    /** Returns whether the cluster drains, and the gateway runs a release that does not list unread results. */
     boolean areUnreadResultsUnknown() {
         ClusterView view = fetchView();
         return view.state() != Cluster.State.ACTIVE && view.blockingQueryIds() == null;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.bobbin.cli.Main;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -21,16 +20,16 @@ class DrainCommandTest {
             """;
 
     @Test
-    void drainWarnsOnlyIfUnreadResultsAreNotListed() throws IOException {
-        assertThat(runDrain(PREVIOUS_RELEASE_FIELDS)).contains("does not wait for unread results");
+    void clusterWithoutUnreadResultsIsReportedAsDrained() throws IOException {
         assertThat(runDrain(PREVIOUS_RELEASE_FIELDS + ", \"blockingQueryIds\": []"))
                 .isEqualTo("c1 is DRAINED\n");
     }
 
     @Test
-    @ExpectedFailure("upgrade-from-0.2.0-loses-detached-result")
     void clusterWhoseUnreadResultsAreUnknownIsNotReportedAsDrained() throws IOException {
-        assertThat(runDrain(PREVIOUS_RELEASE_FIELDS)).doesNotContain("c1 is DRAINED");
+        assertThat(runDrain(PREVIOUS_RELEASE_FIELDS))
+                .contains("Upgrade the gateways")
+                .doesNotContain("c1 is DRAINED");
     }
 
     /** Returns both output streams of a drain through a gateway that describes the cluster with {@code clusterFields}. */

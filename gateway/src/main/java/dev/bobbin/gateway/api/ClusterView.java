@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cluster in the admin API.
  *
- * @param blockingQueryIds the queries that a drain waits for; null unless the cluster drains, its release lists unread results, and an
+ * @param blockingQueryIds the queries that a drain waits for; null unless the cluster drains and an
  *     administrator asks
  * @param leader null while no leader answers
  * @param problems why each unusable coordinator is so
@@ -36,9 +36,7 @@ public record ClusterView(
                 definition.maxLiveQueries(),
                 cluster.getState(),
                 cluster.getLiveQueries().getCount(),
-                admin && definition.isDraining() && !cluster.areUnreadResultsUnknown()
-                        ? cluster.listBlockingQueryIds()
-                        : null,
+                admin && definition.isDraining() ? cluster.listBlockingQueryIds() : null,
                 cluster.getLeader().findReport().orElse(null),
                 cluster.getLeader().getProblems());
     }

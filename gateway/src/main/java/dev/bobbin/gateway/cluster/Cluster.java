@@ -58,13 +58,12 @@ public final class Cluster implements AutoCloseable {
     /** The queries of the latest listing that are live or have an unread result. */
     private volatile List<QueryId> listedBlockingIds = List.of();
 
-    private volatile boolean unreadResultsUnknown;
-
     /** Whether the last two listings show the drain, so that the cluster refuses a gateway that has missed it. */
     private volatile boolean drainLogged;
 
     // Only the thread of lister accesses these fields.
     private boolean listedDraining;
+    private boolean unreadResultsUnknown;
     private Map<QueryId, String> listedStates = Map.of();
     private long listedTerm;
     private long endedSinceEpochMillis;
@@ -157,11 +156,6 @@ public final class Cluster implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns whether the cluster runs a release that does not list its unread results. */
-    public boolean areUnreadResultsUnknown() {
-        return unreadResultsUnknown;
-    }
-
     private void listQueries() throws InterruptedException {
         long requestNanoTime = System.nanoTime();
         long requestEpochMillis = System.currentTimeMillis();
@@ -169,7 +163,9 @@ public final class Cluster implements AutoCloseable {
         if (report.isEmpty()) {
             return;
         }
-        long since = report.get().term() == listedTerm ? endedSinceEpochMillis : 0;
+        boolean needsAllQueries =
+                report.get().term() != listedTerm || (unreadResultsUnknown && definition.isDraining());
+        long since = needsAllQueries ? 0 : endedSinceEpochMillis;
         Optional<HttpReply> reply = leader.sendOnce(
                 OutgoingRequest.of("GET", CoordinatorPaths.QUERIES + "?endedSince=" + since),
                 Deadline.after(MAX_LISTING_AGE));
@@ -189,10 +185,7 @@ public final class Cluster implements AutoCloseable {
             }
         }
         unreadResultsUnknown = listing.unreadQueryIds() == null;
-        listedBlockingIds = Stream.concat(
-                        listing.queries().stream().filter(QuerySummary::isLive).map(QuerySummary::queryId),
-                        Stream.ofNullable(listing.unreadQueryIds()).flatMap(List::stream))
-                .toList();
+        listedBlockingIds = listing.listBlockingQueryIds();
         liveQueries.replaceAll(listing.queries(), requestNanoTime);
         firstListing.countDown();
         listedStates = states;

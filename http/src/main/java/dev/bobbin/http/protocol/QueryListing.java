@@ -2,6 +2,7 @@ package dev.bobbin.http.protocol;
 
 import dev.bobbin.core.id.QueryId;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,4 +16,16 @@ public record QueryListing(
         long epochMillis,
         List<QuerySummary> queries,
         @Nullable List<QueryId> unreadQueryIds,
-        @Nullable Boolean draining) {}
+        @Nullable Boolean draining) {
+    /** Returns the queries that a drain waits for. Without {@code unreadQueryIds}, any finished query may have an unread result. */
+    public List<QueryId> listBlockingQueryIds() {
+        return Stream.concat(
+                        queries.stream()
+                                .filter(query -> query.isLive()
+                                        || (unreadQueryIds == null
+                                                && query.state().equals("FINISHED")))
+                                .map(QuerySummary::queryId),
+                        Stream.ofNullable(unreadQueryIds).flatMap(List::stream))
+                .toList();
+    }
+}
