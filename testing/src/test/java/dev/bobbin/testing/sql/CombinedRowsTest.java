@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
-import dev.bobbin.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +100,8 @@ class CombinedRowsTest {
                 "SELECT " + ORDERED + " UNION ALL SELECT ROW(10, 20) UNION ALL SELECT ROW(10 AS x, 20 AS y)",
                 "SELECT p FROM source WHERE p = ROW(20, 10) UNION ALL SELECT ROW(20 AS \"lon\", 10 AS \"lat\")",
                 "SELECT IF(p = ROW(20, 10), p, ROW(20 AS \"lon\", 10 AS \"lat\")) FROM source",
+                "SELECT CAST(min(ROW(p.lat AS lon, p.lon AS lat)) AS row(lat bigint, lon bigint)) FROM source",
+                "SELECT CAST(q AS row(lat bigint, lon bigint)) FROM (SELECT ROW(10 AS lon, 20 AS lat) q) GROUP BY 1",
                 "SELECT coalesce(ROW(p.lat AS lat, p.lon AS lon), ROW(0, 0)) FROM source WHERE id = 1",
                 "SELECT CAST(coalesce(ROW(10 AS lon, 20 AS lat), ROW(0, 0)) AS row(lat bigint, lon bigint))",
                 "SELECT coalesce(CAST(ROW(10 AS lon, 20 AS lat) AS row(lat bigint, lon bigint)), ROW(0, 0))"
@@ -122,7 +123,6 @@ class CombinedRowsTest {
     }
 
     @Test
-    @ExpectedFailure("unrelated-cast-hides-swapped-fields")
     void castInAConditionDoesNotExcuseADisplacedField() {
         StatementOutcome outcome = engine.execute(INSERT
                 + "SELECT coalesce(p, ROW(0, 0)) FROM source WHERE CAST(p AS row(bigint, bigint)) = ROW(20, 10)");

@@ -29,7 +29,7 @@ import io.trino.sql.tree.Query;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +50,7 @@ public final class AnalysisContext {
     private final Map<TableKey, Optional<Table>> tables = new LinkedHashMap<>();
     private final Map<NodeRef<Parameter>, Type> inferredTypes = new HashMap<>();
     private final List<Table> readTables = new ArrayList<>();
-    private final Set<List<Type>> explicitCasts = new HashSet<>();
+    private final IdentityHashMap<Type, Type> explicitCastSources = new IdentityHashMap<>();
     private NameContext names;
     private int symbolCount;
     private int relationCount;
@@ -80,12 +80,15 @@ public final class AnalysisContext {
     }
 
     public void addExplicitCast(Type source, Type target) {
-        explicitCasts.add(List.of(source, target));
+        explicitCastSources.put(target, source);
     }
 
-    /** Returns whether the statement has a CAST from {@code source} to a different type {@code target}. */
+    /**
+     * Returns whether {@code target}, which contains a row type, is the instance that a CAST from a different type {@code source} has
+     * created. Rewrites of an expression keep that instance, and an implicit coercion elsewhere has another.
+     */
     public boolean hasExplicitCast(Type source, Type target) {
-        return !source.equals(target) && explicitCasts.contains(List.of(source, target));
+        return !source.equals(target) && source.equals(explicitCastSources.get(target));
     }
 
     public TableResolver getResolver() {
