@@ -4,5 +4,5 @@
 - **Symptom:** 9 of 173 counts of 900 files returned 899.
 - **Cause:** The last attempt of `LocalListing` dropped vanished paths, and ignored files such as `upload.tmp` used up the attempts.
 - **Fix:** Ignored files are no part of the walk, and a path that vanishes in the last attempt fails the query with `FILE_CHANGED`.
-- **Cost:** A table that loses a file during each of three listings fails the query. Still open: a file that moves from an unread directory into one that was already read is omitted.
-- **Test:** `LocalListingTest`, with an expected failure for the open case.
+- **Cost:** A table that loses a file during each of three listings fails the query.
+- **Test:** `LocalListingTest`.

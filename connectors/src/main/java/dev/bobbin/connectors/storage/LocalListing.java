@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.storage;
 
+import com.google.common.io.MoreFiles;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
@@ -7,30 +8,39 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One walk of a local directory. A walk reads each entry by its path, so it can mix two versions of a directory that is replaced
- * meanwhile. It therefore checks afterwards that every path still names the same file.
+ * meanwhile, and it misses a file that moves to a part that it has already read. It therefore looks for new entries afterwards, and then
+ * checks that every path still names the same file.
  */
 final class LocalListing extends SimpleFileVisitor<Path> {
     private static final int MAX_ATTEMPT_COUNT = 3;
+    private static final int MAX_REREAD_COUNT = 8;
 
     private record VisitedPath(Path path, @Nullable Object fileKey) {}
 
     private final Path root;
     private final Predicate<String> includesName;
     private final Predicate<String> ignoresFileName;
-    private final List<VisitedPath> visitedPaths = new ArrayList<>();
+    private final SequencedMap<Path, VisitedPath> visitedPaths = new LinkedHashMap<>();
+    private final List<Path> directories = new ArrayList<>();
     private final List<FileEntry> files = new ArrayList<>();
     private boolean hasChanged;
     private @Nullable Path replacedDirectory;
@@ -47,9 +57,10 @@ final class LocalListing extends SimpleFileVisitor<Path> {
             throws IOException {
         for (int attempt = 1; ; attempt++) {
             LocalListing listing = new LocalListing(root, includesName, ignoresFileName);
-            Files.walkFileTree(root, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, listing);
+            listing.walkTree(root);
+            listing.addNewEntries();
             // In reverse order, each directory is checked after its files.
-            for (VisitedPath visited : listing.visitedPaths.reversed()) {
+            for (VisitedPath visited : listing.visitedPaths.sequencedValues().reversed()) {
                 listing.verifyPath(visited);
             }
             if (listing.hasChanged && attempt < MAX_ATTEMPT_COUNT) {
@@ -69,6 +80,41 @@ final class LocalListing extends SimpleFileVisitor<Path> {
             }
             listing.files.sort(Comparator.comparing(FileEntry::location));
             return listing.files;
+        }
+    }
+
+    private void walkTree(Path start) throws IOException {
+        Files.walkFileTree(start, EnumSet.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, this);
+    }
+
+    /**
+     * Reads the directories again until none has been modified. The first pass reads all, since their times advance in ticks. The
+     * limit on passes ends the loop beside a writer that keeps adding files.
+     */
+    private void addNewEntries() throws IOException {
+        Map<Path, FileTime> modificationTimes = new HashMap<>();
+        boolean isModified = true;
+        for (int pass = 0; isModified && pass < MAX_REREAD_COUNT; pass++) {
+            isModified = false;
+            for (Path directory : List.copyOf(directories)) {
+                try {
+                    FileTime time = Files.getLastModifiedTime(directory);
+                    if (!time.equals(modificationTimes.put(directory, time))) {
+                        isModified = true;
+                        walkNewEntries(directory);
+                    }
+                } catch (NoSuchFileException | NotDirectoryException _) {
+                    recordRemoval(directory);
+                }
+            }
+        }
+    }
+
+    private void walkNewEntries(Path directory) throws IOException {
+        for (Path entry : MoreFiles.listFiles(directory)) {
+            if (!visitedPaths.containsKey(entry)) {
+                walkTree(entry);
+            }
         }
     }
 
@@ -105,7 +151,8 @@ final class LocalListing extends SimpleFileVisitor<Path> {
         if (isExcluded(path)) {
             return FileVisitResult.SKIP_SUBTREE;
         }
-        visitedPaths.add(new VisitedPath(path, attributes.fileKey()));
+        directories.add(path);
+        visitedPaths.put(path, new VisitedPath(path, attributes.fileKey()));
         return FileVisitResult.CONTINUE;
     }
 
@@ -117,7 +164,7 @@ final class LocalListing extends SimpleFileVisitor<Path> {
         if (!attributes.isRegularFile()) {
             throw new IrregularFileException(path);
         }
-        visitedPaths.add(new VisitedPath(path, attributes.fileKey()));
+        visitedPaths.put(path, new VisitedPath(path, attributes.fileKey()));
         return FileVisitResult.CONTINUE;
     }
 

@@ -2,29 +2,38 @@ package dev.bobbin.connectors.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalFileVersionsTest {
     @Test
-    @ExpectedFailure("file-replaced-with-equal-size-and-time")
-    void anotherHostNoticesAReplacementOfEqualSizeAndTime(@TempDir Path root) throws IOException {
+    void anotherHostNoticesAReplacementOfEqualSizeAndTimeOnASharedFileSystem(@TempDir Path root) throws IOException {
         Path file = Files.writeString(root.resolve("a.csv"), "1");
         FileTime modificationTime = Files.getLastModifiedTime(file);
         String remoteVersion = LocalFileVersions.readListedVersion(
                         file, Files.readAttributes(file, BasicFileAttributes.class))
                 .replace("@", "@remote");
 
-        Files.setLastModifiedTime(Files.writeString(file, "2"), modificationTime);
+        Set<String> sharedTypes = Set.of(Files.getFileStore(file).type());
+        assertThat(hasVersion(file, remoteVersion, sharedTypes)).isTrue();
 
-        assertThat(LocalFileVersions.hasVersion(
-                        file, Files.readAttributes(file, BasicFileAttributes.class), remoteVersion))
-                .isFalse();
+        Object changeTime = Files.getAttribute(file, "unix:ctime");
+        do {
+            Files.setLastModifiedTime(Files.writeString(file, "2"), modificationTime);
+        } while (Files.getAttribute(file, "unix:ctime").equals(changeTime));
+
+        assertThat(hasVersion(file, remoteVersion, sharedTypes)).isFalse();
+        assertThat(hasVersion(file, remoteVersion, Set.of())).isTrue();
+    }
+
+    private static boolean hasVersion(Path file, String version, Set<String> sharedTypes) throws IOException {
+        return LocalFileVersions.hasVersion(
+                file, Files.readAttributes(file, BasicFileAttributes.class), version, sharedTypes);
     }
 }

@@ -2,9 +2,9 @@ package dev.bobbin.connectors.storage;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -75,7 +75,6 @@ class LocalListingTest {
     }
 
     @Test
-    @ExpectedFailure("listing-omits-file-moved-between-directories")
     void listsAFileThatMovesIntoADirectoryThatWasAlreadyRead() throws IOException {
         writeFiles("p=1", ".csv", "1");
         writeFiles("p=2", ".csv", "1");
@@ -89,6 +88,20 @@ class LocalListingTest {
             return true;
         });
         assertThat(files).hasSize(6);
+    }
+
+    @Test
+    void endsBesideAWriterThatKeepsAddingFiles() throws IOException {
+        Path directory = writeFiles("table", ".csv", "1");
+        List<FileEntry> files = storage.listFiles(directory.toString(), name -> {
+            assertThatCode(() -> Files.writeString(directory.resolve("n" + name), "1"))
+                    .doesNotThrowAnyException();
+            return true;
+        });
+        assertThat(files)
+                .extracting(FileEntry::location)
+                .contains(directory + "/a.csv", directory + "/na.csv")
+                .doesNotHaveDuplicates();
     }
 
     private static void moveIfExists(Path source, Path target) {
