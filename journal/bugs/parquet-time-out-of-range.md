@@ -6,3 +6,4 @@
 - **Fix:** Both fail with `FILE_SCHEMA_MISMATCH`. A time column can be declared as `bigint`.
 - **Cost:** `24:00:00` of DuckDB is refused too.
 - **Test:** `UnreadableColumnTest`.
+- **End of day:** DuckDB can write `24:00:00`. The type `time` has no such value, and `00:00:00` would sort wrongly, so it is refused too.

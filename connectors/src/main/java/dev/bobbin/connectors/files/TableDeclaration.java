@@ -34,7 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
 record TableDeclaration(
         @Nullable FileKind format, Map<String, Type> columns, boolean inferColumns, TextOptions textOptions) {
     static final TableDeclaration EMPTY =
-            new TableDeclaration(null, Map.of(), true, new TextOptions(null, null, null, List.of(), List.of()));
+            new TableDeclaration(null, Map.of(), true, new TextOptions(null, null, null, null, List.of(), List.of()));
 
     private static final int MAX_SIZE_BYTES = 1 << 20;
     private static final int MAX_SKIP_ROW_COUNT = 10_000;
@@ -62,6 +62,7 @@ record TableDeclaration(
                             "one ASCII character other than a quote or a line break",
                             node -> node.isString() && node.asString().matches("[\\p{ASCII}&&[^\"\r\n]]")),
             "header", new Rule("true or false", JsonNode::isBoolean),
+            "totalsRow", new Rule("true or false", JsonNode::isBoolean),
             "skipRows",
                     new Rule(
                             "an integer from 0 to " + MAX_SKIP_ROW_COUNT,
@@ -114,6 +115,7 @@ record TableDeclaration(
                         root.has("delimiter") ? root.path("delimiter").asString() : null,
                         root.has("header") ? root.path("header").asBoolean() : null,
                         root.has("skipRows") ? root.path("skipRows").asInt() : null,
+                        root.has("totalsRow") ? root.path("totalsRow").asBoolean() : null,
                         List.copyOf(columns.keySet()),
                         root.path("nullValues")
                                 .valueStream()

@@ -291,7 +291,12 @@ final class TextFormat implements TableFormat {
         return opener.openRecords(
                 file,
                 new TextOptions(
-                        options.delimiter(), options.header(), options.skipRows(), storedNames, options.nullValues()),
+                        options.delimiter(),
+                        options.header(),
+                        options.skipRows(),
+                        options.totalsRow(),
+                        storedNames,
+                        options.nullValues()),
                 range);
     }
 }

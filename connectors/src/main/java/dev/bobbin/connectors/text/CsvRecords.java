@@ -56,9 +56,12 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     /** If true, quotes do not distinguish the empty string from NULL. */
     private final boolean quotesEveryCell;
 
-    /** The rows that were read ahead at the start of the file, and are not yet returned. */
+    /** The rows that were read ahead, and are not yet returned. */
     private final Deque<Cells> bufferedRows = new ArrayDeque<>();
 
+    private final @Nullable Boolean hasTotalsRow;
+    private final char delimiter;
+    private final long dataOffset;
     private final long endOffset;
     private long rowCount;
     private String firstRowLabel = "";
@@ -77,7 +80,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             throw new UncheckedIOException(e);
         }
         mayGroupDigits = layout.delimiter().equals(";");
-        tokenizer = new CsvTokenizer(file, layout.delimiter().charAt(0));
+        delimiter = layout.delimiter().charAt(0);
+        tokenizer = new CsvTokenizer(file, delimiter);
+        hasTotalsRow = options.totalsRow();
         boolean hasHeaderRow = !Boolean.FALSE.equals(options.header());
         int skipRowCount = hasHeaderRow ? layout.headerIndex() : layout.skipRowCount();
         for (int index = 0; index < skipRowCount; index++) {
@@ -116,6 +121,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 .mapToInt(index -> index + 1)
                 .max()
                 .orElse(0);
+        dataOffset = file.getOffset();
         bufferFirstRows();
         quotesEveryCell = Stream.concat(
                         Stream.ofNullable(headerCells),
@@ -182,6 +188,20 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         }
     }
 
+    /** Reads ahead to the next row that has a value, also beyond the range, and discards the empty rows before it. */
+    private boolean hasLaterDataRow() {
+        while (true) {
+            Cells cells = bufferedRows.isEmpty() ? tokenizer.readRow() : bufferedRows.poll();
+            if (cells == null) {
+                return false;
+            }
+            if (hasValue(cells)) {
+                bufferedRows.push(cells);
+                return true;
+            }
+        }
+    }
+
     private boolean hasValue(Cells cells) {
         return hasText(cells)
                 || (!quotesEveryCell
@@ -205,6 +225,16 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return endOfData();
         }
         Row row = new Row(cells);
+        if (header.size() > 1 && !Boolean.FALSE.equals(hasTotalsRow) && !hasLaterDataRow()) {
+            if (hasTotalsRow != null) {
+                return endOfData();
+            }
+            if (CsvTotals.mayBeTotalsRow(cells, file, delimiter, dataOffset)) {
+                throw row.createError(
+                        "the last row may hold the totals of the others; in %s, set totalsRow to true to skip it, or to false to read it"
+                                .formatted(TextOptions.DECLARATION_FILE_NAME));
+            }
+        }
         String defect = validator.findDefect(cells);
         if (defect != null) {
             throw row.createError(defect);

@@ -52,6 +52,11 @@ public final class TextFile implements AutoCloseable {
         return entry.location().toLowerCase(Locale.ROOT).endsWith(GZIP_SUFFIX);
     }
 
+    /** Opens the same version of the file again, at its start. */
+    TextFile reopen() {
+        return new TextFile(storage, file.getEntry());
+    }
+
     boolean hasTsvSuffix() {
         String name = file.getEntry().location().toLowerCase(Locale.ROOT);
         return name.endsWith(".tsv") || name.endsWith(".tsv" + GZIP_SUFFIX);
@@ -158,7 +163,7 @@ public final class TextFile implements AutoCloseable {
     /** Names the line at {@code offset}. A split does not know the lines before it, so this reads the file again up to there. */
     BobbinException createError(long offset, String cause) {
         long line = 1;
-        try (TextFile reopenedFile = new TextFile(storage, file.getEntry())) {
+        try (TextFile reopenedFile = reopen()) {
             reopenedFile.prefetchRows(offset);
             byte previous = 0;
             while (reopenedFile.getOffset() < offset && reopenedFile.extendBuffer()) {

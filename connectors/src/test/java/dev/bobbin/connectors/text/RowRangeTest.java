@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a file is divided into ranges, they return each of its rows once. */
 class RowRangeTest {
-    private static final TextOptions OPTIONS = new TextOptions(",", true, null, List.of(), List.of());
+    private static final TextOptions OPTIONS = new TextOptions(",", true, null, null, List.of(), List.of());
 
     @TempDir
     Path root;

@@ -37,14 +37,6 @@ class FileLimitsTest {
     }
 
     @Test
-    @ExpectedFailure("csv-totals-row-is-data")
-    void doesNotSumATotalsRow() throws IOException {
-        assertThat(queryCsv("name,amount\nAnn,1\nBob,2\nTotal,3\n", "SELECT sum(amount) FROM t")
-                        .rows())
-                .noneMatch(row -> row.get(0).asLong() == 6);
-    }
-
-    @Test
     @ExpectedFailure("parquet-skewed-nested-rows")
     void boundsABatchOfArraysThatAreFarLongerThanTheAverage() throws IOException, SQLException {
         Path file = Files.createDirectories(root.resolve("s/t")).resolve("a.parquet");

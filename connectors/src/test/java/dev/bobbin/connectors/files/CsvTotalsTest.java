@@ -1,0 +1,48 @@
+package dev.bobbin.connectors.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvTotalsTest extends TextTableFixture {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,amount\nAnn,1\nBob,2\nTotal,3\n",
+                "name,2024\nAnn,1\nBob,2\nTOTAL:,3\n,\n\n",
+                "id;name;amount\n1;Ann;0,33\n2;Bob;0,33\n;Grand Total;0,67"
+            })
+    void refusesAnUndeclaredTotalsRow(String text) throws IOException {
+        writeFile("a.csv", text);
+        assertThatThrownBy(this::readRows).hasMessageContaining("line 4").hasMessageContaining("totalsRow");
+    }
+
+    @Test
+    void refusesATotalsRowAfterTheInspectedRows() throws IOException {
+        writeFile("a.csv", "name,amount\n" + "Ann,2\n".repeat(60_000) + "Total,120000\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("totalsRow");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"BP,UK,1\nEni,IT,2\nTotal,,7\n", "BP,UK,1\nEni,IT,2\nTotal,FR,3\n", "BP,,1\nTotal,,1\nEni,,2\n"})
+    void readsASupplierNamedTotal(String rows) throws IOException {
+        writeFile("a.csv", "supplier,country,amount\n" + rows);
+        assertThat(readRows()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"true|Ann,1~Bob,2", "false|Ann,1~Bob,2~Total,3"})
+    void declarationDecidesWhetherTheLastRowIsData(boolean hasTotalsRow, String expected) throws IOException {
+        writeFile("_schema.json", "{\"totalsRow\": %s}".formatted(hasTotalsRow));
+        writeFile("a.csv", "name,amount\nAnn,1\nBob,2\nTotal,3\n\n");
+        assertThat(formatRows()).isEqualTo(expected);
+    }
+}
