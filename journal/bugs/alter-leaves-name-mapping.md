@@ -14,8 +14,7 @@ The library's `MappingUtil.update` was rejected. When a name is used again, it m
 `ADD a` would move the values of every imported file from `b` to `a`, and a dropped column's values would return. A mapped name therefore
 keeps its field, and a file in which two columns map to one field fails with `FILE_SCHEMA_MISMATCH`.
 
-**What remains.** A mapping has one field for each name, whenever the file was imported, so no mapping is right for files from both before
-and after the reuse of a name. A file that is imported after a column was dropped and added again has NULL there.
+Files that are imported after the reuse of a name are the subject of [import-after-reused-name](import-after-reused-name.md).
 
 **Cost.** None measured.
 

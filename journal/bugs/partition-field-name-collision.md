@@ -6,10 +6,14 @@
 
 **Cause.** The library forbids a partition field that has the name of another column, in every spec of the history.
 
-**Fix.** Partly fixed: a new field avoids the names of the columns. Adding or renaming a column to such a name is still refused. Iceberg
-has no update that renames a field in an earlier spec, so a REST catalog cannot make that change; rewriting the metadata in the other
-catalog types has not been tried.
+**Fix.** A new field avoids the names of the columns. A change that gives a column the name of an existing field first renames that field
+in every spec (`PartitionFieldNames.renameCollidingFields`). Manifests need no change, since readers use the field's ID.
 
-**Cost.** None.
+**No fix in a REST catalog.** The server writes the metadata, and the protocol can only add, select and remove specs. A spec with the new
+name gets a new ID, the manifests refer to the old one, and the server's library refuses the new schema while the old spec exists. It could
+go only with every snapshot that uses it. The statement fails there with an error that names the field.
 
-**Test.** `SchemaHistoryTest.givesEachPartitionFieldOfTheHistoryItsOwnName`. `addsAColumnWithTheNameOfAPartitionField` is expected to fail.
+**Cost.** `"t$partitions"` shows the new name, such as `shipped_day_2`. A write that runs during the change fails with `TRANSACTION_CONFLICT`.
+
+**Test.** `SchemaHistoryTest.givesEachPartitionFieldOfTheHistoryItsOwnName`, `PartitionFieldNameTest`, and an expected failure in
+`RestKnownIssuesTest`.

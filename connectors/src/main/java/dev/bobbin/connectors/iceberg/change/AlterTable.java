@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import dev.bobbin.connectors.iceberg.schema.NameChanges;
 import dev.bobbin.connectors.iceberg.schema.TableAlterations;
 import dev.bobbin.connectors.write.TableAlteration;
 import org.apache.iceberg.TableMetadata;
@@ -9,6 +10,9 @@ public record AlterTable(TableIdentity table, TableAlteration alteration) implem
     @Override
     public CommitDecision decideUpdate(CommitAttempt attempt) {
         TableMetadata base = table.getMetadata(attempt.metastore());
-        return CommitDecision.ofMetadata(table.name(), base, TableAlterations.apply(base, alteration));
+        TableMetadata altered = TableAlterations.apply(base, alteration);
+        CatalogChecks.checkPartitionFieldNames(attempt.metastore(), base, altered);
+        return CommitDecision.ofMetadata(
+                table.name(), base, NameChanges.recordNames(base, altered, attempt.newFiles()));
     }
 }

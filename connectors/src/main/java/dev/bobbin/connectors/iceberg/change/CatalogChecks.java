@@ -6,6 +6,8 @@ import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.regex.Pattern;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 
 /** The preconditions that several changes share. */
@@ -38,6 +40,22 @@ public final class CatalogChecks {
             throw new BobbinException(
                     StandardErrorCode.TABLE_ALREADY_EXISTS,
                     "A table or view named '%s' already exists".formatted(name));
+        }
+    }
+
+    /** A metastore without a ledger writes the metadata itself, and its protocol has no update that changes an existing spec. */
+    static void checkPartitionFieldNames(Metastore metastore, TableMetadata base, TableMetadata changed) {
+        for (PartitionSpec spec : base.specs()) {
+            for (PartitionField field : spec.fields()) {
+                if (!metastore.hasLedger()
+                        && changed.spec(spec.specId()).fields().stream()
+                                .noneMatch(kept -> kept.name().equals(field.name()))) {
+                    throw new BobbinException(
+                            StandardErrorCode.NOT_SUPPORTED,
+                            "A present or earlier partition field has the name '%s', and a REST catalog cannot rename it; choose another column name"
+                                    .formatted(field.name()));
+                }
+            }
         }
     }
 

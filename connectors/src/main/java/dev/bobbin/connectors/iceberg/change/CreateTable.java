@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.schema.NameChanges;
 import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
 import dev.bobbin.connectors.write.SaveMode;
@@ -52,6 +53,10 @@ public record CreateTable(
         }
         if (base != null && readsReplacedTable && !table.hasSameRows(base)) {
             throw CatalogChecks.createRowConflictError(table.name());
+        }
+        if (base != null) {
+            CatalogChecks.checkPartitionFieldNames(metastore, base, empty);
+            empty = NameChanges.recordNames(base, empty, attempt.newFiles());
         }
         return attempt.appendFiles(table.name(), base, empty, empty.spec());
     }

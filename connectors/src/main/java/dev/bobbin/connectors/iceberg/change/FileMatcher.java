@@ -8,6 +8,7 @@ import dev.bobbin.connectors.scan.PartitionPruner;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.expressions.StrictMetricsEvaluator;
@@ -73,11 +75,14 @@ final class FileMatcher {
                                 .test(task.file()));
     }
 
-    private static Predicate<DataFile> createStrictEvaluator(PartitionSpec spec, Conjunct conjunct) {
+    private Predicate<DataFile> createStrictEvaluator(PartitionSpec spec, Conjunct conjunct) {
         Evaluator partitions =
                 new Evaluator(spec.partitionType(), Projections.strict(spec).project(conjunct.strict()));
         StrictMetricsEvaluator bounds = new StrictMetricsEvaluator(spec.schema(), conjunct.strict());
-        return file -> partitions.eval(file.partition()) || bounds.eval(file);
+        boolean hasReliableBounds = Collections.disjoint(
+                snapshot.nameHistory().getIdsWithUnreliableMetrics(),
+                Binder.boundReferences(spec.schema().asStruct(), List.of(conjunct.strict()), true));
+        return file -> partitions.eval(file.partition()) || (hasReliableBounds && bounds.eval(file));
     }
 
     private IntFunction<Optional<Value>> getConstants(FileScanTask task) {

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -16,6 +18,7 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
@@ -27,8 +30,27 @@ public record TableFiles(
     public static TableFiles list(TableMetadata table, FileIO io, boolean skipsMissingFiles) {
         Predicate<String> isRead =
                 location -> !skipsMissingFiles || io.newInputFile(location).exists();
+        List<ManifestFile> manifests = listManifests(table, io, isRead);
+        Set<String> snapshotFiles = table.snapshots().stream()
+                .map(Snapshot::manifestListLocation)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(HashSet::new));
+        Set<String> contentFiles = ConcurrentHashMap.newKeySet();
+        var _ = ParallelLoader.loadAll(
+                manifests,
+                manifest -> isRead.test(manifest.path()) && contentFiles.addAll(readLocations(table, manifest, io)));
+        table.statisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
+        table.partitionStatisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
+        return new TableFiles(
+                table,
+                contentFiles,
+                manifests.stream().map(ManifestFile::path).collect(Collectors.toSet()),
+                snapshotFiles);
+    }
+
+    /** Returns the manifests of all snapshots, except those in the manifest lists that {@code isRead} rejects. */
+    public static List<ManifestFile> listManifests(TableMetadata table, FileIO io, Predicate<String> isRead) {
         Map<String, ManifestFile> manifests = new ConcurrentHashMap<>();
-        Set<String> snapshotFiles = ConcurrentHashMap.newKeySet();
         var _ = ParallelLoader.loadAll(table.snapshots(), snapshot -> {
             String list = snapshot.manifestListLocation();
             if (list == null || isRead.test(list)) {
@@ -37,15 +59,9 @@ public record TableFiles(
                         .allManifests(io)
                         .forEach(manifest -> manifests.put(manifest.path(), manifest));
             }
-            return list != null && snapshotFiles.add(list);
+            return snapshot;
         });
-        Set<String> contentFiles = ConcurrentHashMap.newKeySet();
-        var _ = ParallelLoader.loadAll(
-                List.copyOf(manifests.values()),
-                manifest -> isRead.test(manifest.path()) && contentFiles.addAll(readLocations(table, manifest, io)));
-        table.statisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
-        table.partitionStatisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
-        return new TableFiles(table, contentFiles, manifests.keySet(), snapshotFiles);
+        return List.copyOf(manifests.values());
     }
 
     private static List<String> readLocations(TableMetadata table, ManifestFile manifest, FileIO io) {

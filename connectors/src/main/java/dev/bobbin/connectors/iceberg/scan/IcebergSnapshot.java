@@ -265,7 +265,7 @@ public final class IcebergSnapshot implements TableContents {
                 }
                 files.add(new FileSplits(
                         task.file().recordCount(),
-                        SplitPlanner.createSplits(schema, task),
+                        SplitPlanner.createSplits(schema, task, manifests),
                         FileBucket.listBuckets(task)));
                 batch.add(task.file());
                 if (batch.size() == FILES_PER_BATCH) {

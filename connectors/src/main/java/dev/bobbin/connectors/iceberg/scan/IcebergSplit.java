@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * would make it large is left out, and the worker reads it from the manifests.
  *
  * @param importId differs between files that were added to tables under one location; likewise in delete files
- * @param sequenceNumber the data sequence number of the file; 0 in format version 1
+ * @param sequenceNumber from {@link ManifestScanner#getSequenceNumber}
  * @param partitionValues by the ID of the source field, for identity partitions
  * @param omittedFieldIds the source fields whose values are too long for {@code partitionValues}
  * @param deletes null if there are too many

@@ -1,20 +1,29 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.LibraryThreads;
+import dev.bobbin.connectors.iceberg.ManifestEntries;
+import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
@@ -57,6 +66,7 @@ public final class ManifestScanner {
     private final SnapshotDescriptor descriptor;
     private final FileIO files;
     private final @Nullable Snapshot snapshot;
+    private final Supplier<Map<String, Long>> groupSequenceNumbers = Suppliers.memoize(this::readGroupSequenceNumbers);
 
     public ManifestScanner(SnapshotDescriptor descriptor, FileIO files) {
         this.descriptor = descriptor;
@@ -85,13 +95,37 @@ public final class ManifestScanner {
                 .newScan()
                 .planWith(LibraryThreads.POOL)
                 .ignoreResiduals()
-                .filter(filter);
+                .filter(FilterRelaxation.ignoreColumns(filter, getColumnsWithUnreliableMetrics()));
         try (CloseableIterable<FileScanTask> tasks =
                 (includesStatistics ? scan.includeColumnStats() : scan).planFiles()) {
             tasks.forEach(consumer);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns the data sequence number of a file of this snapshot or, in format version 1, its substitute from {@link NameHistory}. */
+    long getSequenceNumber(DataFile file) {
+        long number = requireNonNullElse(file.dataSequenceNumber(), 0L);
+        return number == 0 ? groupSequenceNumbers.get().getOrDefault(file.location(), 0L) : number;
+    }
+
+    private Map<String, Long> readGroupSequenceNumbers() {
+        Map<Long, Long> bySnapshotId = descriptor.nameHistory().parseSequenceNumbers();
+        Map<String, Long> byLocation = new HashMap<>();
+        if (snapshot != null && !bySnapshotId.isEmpty()) {
+            ParallelLoader.loadAll(
+                            snapshot.dataManifests(files), manifest -> ManifestEntries.readSnapshotIds(manifest, files))
+                    .forEach(ids ->
+                            ids.forEach((location, id) -> byLocation.put(location, bySnapshotId.getOrDefault(id, 0L))));
+        }
+        return byLocation;
+    }
+
+    private Set<String> getColumnsWithUnreliableMetrics() {
+        return descriptor.nameHistory().getIdsWithUnreliableMetrics().stream()
+                .map(ManifestScanner::getFieldName)
+                .collect(Collectors.toSet());
     }
 
     /** Passes every delete file to {@code consumer}, also those that apply to no data file any more. */
@@ -200,13 +234,16 @@ public final class ManifestScanner {
 
     /**
      * The library skips an equality delete file whose bounds do not overlap those of the data file, except for nested fields. It
-     * compares UUIDs as signed numbers, unlike their bounds, and bounds omit NaN, so such fields are shown to it as nested.
+     * compares UUIDs as signed numbers, unlike their bounds, and bounds omit NaN, so such fields are shown to it as nested, as are
+     * those whose bounds may be another column's.
      */
-    private static Schema hideUnorderedTypes(Schema schema) {
+    private Schema hideUnorderedTypes(Schema schema) {
+        Set<String> unreliable = getColumnsWithUnreliableMetrics();
         return new Schema(schema.columns().stream()
                 .map(field -> switch (field.type().typeId()) {
                     case UUID, FLOAT, DOUBLE -> createField(field.fieldId(), Types.StructType.of());
-                    default -> field;
+                    default ->
+                        unreliable.contains(field.name()) ? createField(field.fieldId(), Types.StructType.of()) : field;
                 })
                 .toList());
     }

@@ -2,7 +2,7 @@ package dev.bobbin.connectors.iceberg.scan;
 
 import dev.bobbin.connectors.HiddenColumns;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
-import dev.bobbin.connectors.iceberg.MappedName;
+import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.iceberg.RowLineage;
 import dev.bobbin.connectors.parquet.ParquetFooter;
 import dev.bobbin.core.type.Column;
@@ -41,7 +41,7 @@ public record SnapshotDescriptor(
         String otherFieldsJson,
         List<String> specJsons,
         @Nullable String nameMappingJson,
-        List<MappedName> mappedNames) {
+        NameHistory nameHistory) {
     public static SnapshotDescriptor ofCurrent(TableMetadata table) {
         return of(table, table.currentSnapshot(), table.schema());
     }
@@ -66,7 +66,7 @@ public record SnapshotDescriptor(
                 SchemaParser.toJson(new Schema(List.copyOf(otherFields.values()))),
                 table.specs().stream().map(PartitionSpecParser::toJson).toList(),
                 table.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
-                MappedName.listAll(table));
+                NameHistory.of(table));
     }
 
     public Schema getSchema() {
@@ -103,11 +103,8 @@ public record SnapshotDescriptor(
                 footer.schema(),
                 nameMappingJson == null
                         ? null
-                        : MappedName.removeNames(
-                                NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
-                                mappedNames.stream()
-                                        .filter(name -> split.sequenceNumber() <= name.lastSequenceNumber())
-                                        .toList()),
+                        : nameHistory.adjustMapping(
+                                NameMappingParser.fromJson(nameMappingJson).asMappedFields(), split.sequenceNumber()),
                 partitionValues,
                 split.lineage());
     }

@@ -1,7 +1,5 @@
 package dev.bobbin.connectors.iceberg.scan;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
@@ -27,7 +25,7 @@ final class SplitPlanner {
 
     private SplitPlanner() {}
 
-    static List<IcebergSplit> createSplits(Schema schema, FileScanTask task) {
+    static List<IcebergSplit> createSplits(Schema schema, FileScanTask task, ManifestScanner manifests) {
         DataFile file = task.file();
         FileEntry entry = toEntry(file, FileFormat.PARQUET);
         SortedMap<Integer, Value> partitionValues = IcebergTypes.getIdentityValues(schema, task);
@@ -52,7 +50,7 @@ final class SplitPlanner {
             splits.add(new IcebergSplit(
                     entry,
                     getImportId(file),
-                    requireNonNullElse(file.dataSequenceNumber(), 0L),
+                    manifests.getSequenceNumber(file),
                     splits.isEmpty() ? 0 : splits.getLast().end(),
                     end,
                     partitionValues,

@@ -84,7 +84,7 @@ public final class SplitReader {
             return task.file().recordCount();
         }
         long rowCount = 0;
-        for (IcebergSplit split : SplitPlanner.createSplits(snapshot.getSchema(), task)) {
+        for (IcebergSplit split : SplitPlanner.createSplits(snapshot.getSchema(), task, createScanner(snapshot))) {
             try (BatchSource scan = openSplit(snapshot, split, ScanRequest.ofColumns(List.of()))) {
                 for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
                     rowCount += batch.rowCount();

@@ -1,7 +1,6 @@
 package dev.bobbin.connectors.iceberg.schema;
 
 import com.google.common.collect.Sets;
-import dev.bobbin.connectors.iceberg.MappedName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +18,6 @@ import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
@@ -58,36 +56,13 @@ final class SchemaProperties {
                 TableProperties.DEFAULT_NAME_MAPPING,
                 (_, json) -> NameMappingParser.toJson(NameMapping.of(
                         extendMapping(NameMappingParser.fromJson(json).asMappedFields(), schema.asStruct()))));
-        findAddedNames(previous, table, properties).forEach(name -> name.addProperty(table, properties));
+
         Set<String> removedKeys = Set.copyOf(Sets.difference(table.properties().keySet(), properties.keySet()));
         properties.entrySet().removeAll(table.properties().entrySet());
         return TableMetadata.buildFrom(table)
                 .removeProperties(removedKeys)
                 .setProperties(properties)
                 .build();
-    }
-
-    /** Returns the new names of fields that {@code properties} map and those of {@code table} do not. Format version 1 has no sequence numbers. */
-    private static List<MappedName> findAddedNames(
-            Schema previous, TableMetadata table, Map<String, String> properties) {
-        String json = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
-        if (json == null || table.formatVersion() == 1) {
-            return List.of();
-        }
-        NameMapping before = NameMappingParser.fromJson(json);
-        NameMapping after =
-                NameMappingParser.fromJson(properties.getOrDefault(TableProperties.DEFAULT_NAME_MAPPING, json));
-        return TypeUtil.indexById(table.schema().asStruct()).values().stream()
-                .filter(field -> previous.findField(field.fieldId()) == null
-                        || !previous.findField(field.fieldId()).name().equals(field.name()))
-                .filter(field -> isMapped(after, field) && !isMapped(before, field))
-                .map(field -> new MappedName(field.fieldId(), field.name(), table.lastSequenceNumber()))
-                .toList();
-    }
-
-    private static boolean isMapped(NameMapping mapping, Types.NestedField field) {
-        MappedField mapped = mapping.find(field.fieldId());
-        return mapped != null && mapped.names().contains(field.name());
     }
 
     /**

@@ -71,7 +71,8 @@ public final class TableAlterations {
         Schema schema = update.apply();
         return (schema.sameSchema(table.schema())
                         ? builder
-                        : builder.setCurrentSchema(schema, Math.max(table.lastColumnId(), schema.highestFieldId())))
+                        : TableMetadata.buildFrom(PartitionFieldNames.renameCollidingFields(table, schema))
+                                .setCurrentSchema(schema, Math.max(table.lastColumnId(), schema.highestFieldId())))
                 .build();
     }
 

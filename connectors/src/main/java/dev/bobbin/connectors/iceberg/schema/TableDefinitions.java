@@ -88,7 +88,10 @@ public final class TableDefinitions {
                     .build();
         }
         try {
-            TableMetadata kept = dropRetypedColumns(base, schema);
+            TableMetadata kept = dropRetypedColumns(
+                    PartitionFieldNames.renameCollidingFields(
+                            base, assignIds(schema, dropRetypedColumns(base, schema))),
+                    schema);
             PartitionSpec spec =
                     PartitionFields.parseSpec(assignIds(schema, kept), definition.partitioning(), kept.specs());
             TableMetadata replacement = TableMetadata.buildFrom(

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
+import dev.bobbin.connectors.write.TableAlteration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
@@ -76,5 +78,18 @@ class RestKnownIssuesTest extends CatalogFixture {
         Throwable failure = Objects.requireNonNull(catchThrowable(() -> second.getTable("t")));
 
         assertThat(Failure.from(failure).retryable()).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("partition-field-name-collision")
+    void renamesAColumnToTheNameOfAPartitionField() {
+        Write rename = Write.of(first.catalog()
+                .beginAlterTable(
+                        Lakehouse.createKey(),
+                        "s",
+                        "t",
+                        new TableAlteration.RenameColumn(List.of("id"), "at_day", false)));
+
+        assertThat(first.commit(rename, Lakehouse.LEADER)).isInstanceOf(CommitResult.Committed.class);
     }
 }

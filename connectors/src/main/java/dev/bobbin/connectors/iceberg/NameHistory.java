@@ -1,0 +1,107 @@
+package dev.bobbin.connectors.iceberg;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.mapping.MappedFields;
+
+/**
+ * How the meaning of a table's name mapping has changed with its schema, so that each imported file is read by the names that the
+ * columns had at its import. It is stored in table properties.
+ *
+ * <p>All files of format version 1 have the sequence number 0. There, a change records the IDs of the snapshots that have added the
+ * files so far as a group, and the files of each group get a negative sequence number of their own.
+ *
+ * @param movedNames oldest first
+ * @param snapshotGroups oldest first; each has snapshot IDs in base 36, separated by commas
+ */
+public record NameHistory(List<MappedName> addedNames, List<MovedName> movedNames, List<String> snapshotGroups) {
+    private static final String MOVED_NAME_PREFIX = "bobbin.moved-name.";
+    private static final String SNAPSHOT_GROUP_PREFIX = "bobbin.snapshot-group.";
+    private static final long FIRST_GROUP_NUMBER = Integer.MIN_VALUE;
+
+    public static NameHistory of(TableMetadata table) {
+        return new NameHistory(
+                MappedName.listAll(table),
+                listValues(table, MOVED_NAME_PREFIX).stream()
+                        .map(MovedName::parseText)
+                        .toList(),
+                listValues(table, SNAPSHOT_GROUP_PREFIX));
+    }
+
+    /** Returns the mapping for a file that has {@code sequenceNumber}. */
+    public MappedFields adjustMapping(MappedFields mapping, long sequenceNumber) {
+        return MovedName.moveNames(
+                MappedName.removeNames(
+                        mapping,
+                        addedNames.stream()
+                                .filter(name -> sequenceNumber <= name.lastSequenceNumber())
+                                .toList()),
+                movedNames.stream()
+                        .filter(name -> sequenceNumber > name.lastSequenceNumber())
+                        .toList());
+    }
+
+    /**
+     * Returns the IDs of the fields whose bounds and counts in a manifest may be those of another column. An engine that imports a
+     * file assigns them by the stored mapping, in which no name moves.
+     */
+    public Set<Integer> getIdsWithUnreliableMetrics() {
+        return movedNames.stream()
+                .filter(move -> move.fieldId() != move.mappedFieldId())
+                .map(MovedName::mappedFieldId)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the sequence number of the files that each snapshot of a group has added. */
+    public Map<Long, Long> parseSequenceNumbers() {
+        Map<Long, Long> numbers = new HashMap<>();
+        for (int index = 0; index < snapshotGroups.size(); index++) {
+            for (String id : Splitter.on(',').omitEmptyStrings().split(snapshotGroups.get(index))) {
+                numbers.put(Long.parseLong(id, Character.MAX_RADIX), FIRST_GROUP_NUMBER + index);
+            }
+        }
+        return numbers;
+    }
+
+    /** Adds a group of those {@code snapshotIds} that are in none yet to {@code properties}, and returns its sequence number. */
+    public long addSnapshotGroup(TableMetadata table, Set<Long> snapshotIds, Map<String, String> properties) {
+        Set<Long> newIds = Sets.difference(snapshotIds, parseSequenceNumbers().keySet());
+        if (newIds.isEmpty()) {
+            return FIRST_GROUP_NUMBER + snapshotGroups.size() - 1;
+        }
+        properties.put(
+                getPropertyName(table, SNAPSHOT_GROUP_PREFIX, snapshotGroups.size()),
+                newIds.stream()
+                        .sorted()
+                        .map(id -> Long.toString(id, Character.MAX_RADIX))
+                        .collect(Collectors.joining(",")));
+        return FIRST_GROUP_NUMBER + snapshotGroups.size();
+    }
+
+    public void addMovedNames(TableMetadata table, List<MovedName> names, Map<String, String> properties) {
+        for (int index = 0; index < names.size(); index++) {
+            properties.put(
+                    getPropertyName(table, MOVED_NAME_PREFIX, movedNames.size() + index),
+                    names.get(index).formatText());
+        }
+    }
+
+    private static List<String> listValues(TableMetadata table, String prefix) {
+        return Stream.iterate(0, index -> index + 1)
+                .map(index -> table.property(getPropertyName(table, prefix, index), ""))
+                .takeWhile(value -> !value.isEmpty())
+                .toList();
+    }
+
+    /** Other engines copy properties to a new table, which has its own history. */
+    private static String getPropertyName(TableMetadata table, String prefix, int index) {
+        return prefix + table.uuid() + "." + index;
+    }
+}
