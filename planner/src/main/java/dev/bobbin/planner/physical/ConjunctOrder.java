@@ -10,6 +10,7 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.cost.Estimator;
 import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.Columns;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.LogicalNode;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Orders conjuncts so that those that drop the most rows for their cost come first, and those that can fail last. */
 final class ConjunctOrder {
@@ -48,11 +50,20 @@ final class ConjunctOrder {
                 .toList();
         return Columns.concat(
                 sorted,
-                conjuncts.stream()
+                Stream.concat(conjuncts.stream(), copyGuards(conjuncts))
                         .filter(conjunct -> !canReorder(conjunct))
                         .sorted(Comparator.comparing(ConjunctOrder::mustRunLast)
                                 .thenComparing(conjunct -> !isEarlyCopy(conjunct)))
                         .toList());
+    }
+
+    /** Returns an early copy of each conjunct that runs last, although it may guard a later one that does not. */
+    private static Stream<Expression> copyGuards(List<Expression> conjuncts) {
+        return conjuncts.reversed().stream()
+                .dropWhile(conjunct -> canReorder(conjunct) || mustRunLast(conjunct) || isEarlyCopy(conjunct))
+                .filter(conjunct -> mustRunLast(conjunct) && ExpressionProperties.canDefer(conjunct))
+                .map(Calls::acceptFailingRows)
+                .filter(copy -> !conjuncts.contains(copy));
     }
 
     private static boolean mustRunLast(Expression conjunct) {

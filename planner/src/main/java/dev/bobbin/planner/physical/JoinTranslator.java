@@ -10,6 +10,7 @@ import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.planner.cost.Costs;
 import dev.bobbin.planner.cost.Estimator;
 import dev.bobbin.planner.cost.NodeEstimate;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeBuilder;
@@ -107,10 +108,28 @@ final class JoinTranslator {
                     .filter(_ -> keys.isEmpty() || !CallProperties.needsGuard(conjunct))
                     .ifPresentOrElse(keys::add, () -> residual.add(conjunct));
         }
+        keys.replaceAll(key -> new Equality(
+                guardKey(key.left(), residual, leftIds), guardKey(key.right(), residual, rightIds), key.nullsEqual()));
         if (join.mark() != null && join.mark().comparison() != null) {
             keys.add(join.mark().comparison());
         }
         return keys;
+    }
+
+    /** Returns {@code key} as null in the rows that {@code residual} excludes by the columns of their side alone, if it can fail in them. */
+    private static Expression guardKey(Expression key, List<Expression> residual, BitSet sideIds) {
+        if (!CallProperties.rejectsOrdinaryValues(key)) {
+            return key;
+        }
+        List<Expression> guards = residual.stream()
+                .filter(conjunct -> Columns.readsOnly(conjunct, sideIds)
+                        && CallProperties.isDeterministic(conjunct)
+                        && !CallProperties.canFailExplicitly(conjunct))
+                .map(conjunct -> CallProperties.canFail(conjunct) ? Calls.acceptFailingRows(conjunct) : conjunct)
+                .toList();
+        return guards.isEmpty()
+                ? key
+                : Calls.choose(Expressions.combineConjuncts(guards), key, Calls.nullOf(key.type()));
     }
 
     /** Returns the index of the {@link JoinKey#dominant} key, or -1. */

@@ -51,6 +51,25 @@ class GuardedExpressionTest {
                 500);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"r.kind = 1", "format('%s', r.kind) = '1'"})
+    void keyOfAnOuterJoinIsComputedAfterItsGuard(String guard) {
+        String condition = guard + " AND CAST(r.text AS bigint) = o.id";
+        assertValue("SELECT count(*) + count(o.id) FROM refs r LEFT JOIN orders o ON " + condition, 1005);
+        assertValue("SELECT count(*) + count(o.id) FROM orders o FULL JOIN refs r ON " + condition, 1015);
+        assertValue(
+                "SELECT count(*) FROM refs r WHERE NOT EXISTS (SELECT 1 FROM orders o WHERE " + condition + ")", 995);
+    }
+
+    @Test
+    void guardWithACastFromTextRunsBeforeALaterFunction() {
+        String sql =
+                "SELECT count(*) FROM refs WHERE %s AND CAST(text AS integer) > 1 AND split_part('a-b', '-', id - 1) = 'b'";
+        assertValue(sql.formatted("kind = 1"), 1);
+        assertThat(ENGINE.execute(sql.formatted("id = 2").replace("'b'", "'a'")).errorName())
+                .isEqualTo("INVALID_CAST_ARGUMENT");
+    }
+
     @Test
     void correlatedSubqueryRunsForTheRemainingRows() {
         String sql = "SELECT sum((SELECT count(*) FROM orders o WHERE o.id < 10 / r.divisor)) FROM ";
