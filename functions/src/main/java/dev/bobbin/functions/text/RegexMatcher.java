@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.PollingThread;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.functions.kernel.RowMemoryException;
@@ -35,6 +36,11 @@ public final class RegexMatcher {
 
     /** Joni polls after 30,000 instructions, but also once for each short text, so a poll counts as fewer steps. */
     private static final int STEPS_PER_POLL = 2048;
+
+    private static final double INSTRUCTIONS_PER_POLL = 30_000;
+
+    /** A search may also take the cube of the text's length, so that this limit stops only exponential backtracking. */
+    private static final double MAX_INSTRUCTION_COUNT = 1e9;
 
     /** Patterns that mean the same in ASCII and in Unicode: they have no character codes, named classes or flags. */
     private static final Pattern ASCII_PATTERN =
@@ -115,6 +121,7 @@ public final class RegexMatcher {
         if (++pollCount == FIRST_LONG_MATCH_POLL) {
             initialAllocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
         } else if (pollCount > FIRST_LONG_MATCH_POLL) {
+            checkInstructionCount();
             try {
                 ThreadControl.checkArraySize(THREADS.getCurrentThreadAllocatedBytes() - initialAllocatedBytes);
             } catch (BobbinException e) {
@@ -122,6 +129,16 @@ public final class RegexMatcher {
             }
         }
         work.add(STEPS_PER_POLL);
+    }
+
+    private void checkInstructionCount() {
+        double maxCount = MAX_INSTRUCTION_COUNT + Math.pow(text.length(), 3);
+        if (pollCount * INSTRUCTIONS_PER_POLL > maxCount) {
+            throw new BobbinException(
+                    StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                    "A regular expression needs more than %.0f steps for a text of %d bytes; remove its nested repetitions"
+                            .formatted(maxCount, text.length()));
+        }
     }
 
     Slice getText() {

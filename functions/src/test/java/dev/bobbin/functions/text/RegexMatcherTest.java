@@ -1,13 +1,17 @@
 package dev.bobbin.functions.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.core.thread.PollingThread;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class RegexMatcherTest {
@@ -55,6 +59,19 @@ class RegexMatcherTest {
                         .as(() -> pattern + " in " + Arrays.toString(text.getBytes()))
                         .isEqualTo(findGroups(utf8.reset(text)));
             }
+        }
+    }
+
+    @Test
+    void exponentialBacktrackingFails() {
+        RegexMatcher matcher = new RegexMatcher("(.*a){30}x").reset(Slices.utf8Slice("a".repeat(60)));
+        FutureTask<Boolean> search = new FutureTask<>(matcher::findNext);
+        PollingThread.createFactory("search-", 0).newThread(search).start();
+        try {
+            assertThatThrownBy(() -> search.get(3, TimeUnit.MINUTES))
+                    .hasMessageContaining("steps for a text of 60 bytes");
+        } finally {
+            search.cancel(true);
         }
     }
 
