@@ -7,6 +7,7 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.thread.NormalPriorityExecutor;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -42,7 +43,7 @@ public final class RpcTransport implements AutoCloseable {
     public static final ByteBufAllocator ALLOCATOR = new PayloadAllocator();
 
     private static final Executor NAME_LOOKUPS =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("name-lookup", true));
+            new NormalPriorityExecutor(Executors.newCachedThreadPool(new DefaultThreadFactory("name-lookup", true)));
 
     private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 

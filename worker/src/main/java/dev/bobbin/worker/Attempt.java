@@ -28,6 +28,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class Attempt {
     private final SpoolNodeRequest spoolNodeRequest = new SpoolNodeRequest();
     private final List<Runnable> failureActions = new ArrayList<>();
     private final Stopwatch blockedTime = Stopwatch.createUnstarted();
+    private final AtomicReference<@Nullable CpuScheduler> permitSource = new AtomicReference<>();
     private volatile boolean cancelled;
     private volatile boolean evicted;
     private volatile double progress;
@@ -122,6 +124,23 @@ final class Attempt {
         wakeThread();
     }
 
+    boolean isCancelled() {
+        return cancelled;
+    }
+
+    void acquireCpuPermit(CpuScheduler cpu) {
+        cpu.acquire(isShort()).join();
+        permitSource.set(cpu);
+    }
+
+    /** Releases the permit if the attempt holds one. The worker does so for a thread that is stuck. */
+    void releaseCpuPermit() {
+        CpuScheduler cpu = permitSource.getAndSet(null);
+        if (cpu != null) {
+            cpu.release();
+        }
+    }
+
     /** Fails the attempt at its next yield point, because the heap is nearly full. */
     void evict() {
         evicted = true;
@@ -130,12 +149,16 @@ final class Attempt {
 
     /** Updates {@link #getRecentAllocationBytes()}, a sum that decays by a factor of 7/8 at each call. */
     void sampleAllocation() {
+        long totalBytes = getAllocatedBytes();
+        recentAllocationBytes = recentAllocationBytes / 8 * 7 + totalBytes - sampledAllocationBytes;
+        sampledAllocationBytes = totalBytes;
+    }
+
+    long getAllocatedBytes() {
         Start current = start;
-        if (current != null) {
-            long totalBytes = THREADS.getThreadAllocatedBytes(current.thread().threadId()) - current.allocatedBytes();
-            recentAllocationBytes = recentAllocationBytes / 8 * 7 + totalBytes - sampledAllocationBytes;
-            sampledAllocationBytes = totalBytes;
-        }
+        return current == null
+                ? 0
+                : THREADS.getThreadAllocatedBytes(current.thread().threadId()) - current.allocatedBytes();
     }
 
     long getRecentAllocationBytes() {

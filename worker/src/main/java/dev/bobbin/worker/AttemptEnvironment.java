@@ -180,13 +180,13 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
 
     private void acquireCpu() {
         cpu = attempt.getResources().cpu();
-        cpu.acquire(attempt.isShort()).join();
+        attempt.acquireCpuPermit(cpu);
         sliceStartNanos = System.nanoTime();
     }
 
     private void releaseCpu() {
         computedNanos += System.nanoTime() - sliceStartNanos;
-        cpu.release();
+        attempt.releaseCpuPermit();
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.bobbin.worker;
 
+import dev.bobbin.core.thread.NormalPriorityExecutor;
 import dev.bobbin.core.thread.PollingThread;
 import dev.bobbin.core.thread.ThreadPriority;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -19,12 +19,9 @@ final class AttemptThreads implements Worker.AttemptExecutor, AutoCloseable {
     private final ExecutorService lowPriorityThreads =
             Executors.newCachedThreadPool(PollingThread.createFactory("attempt-low-", STACK_BYTES));
     private final boolean lowersPriority;
-    private final Executor launcher;
 
-    /** @param launcher a thread of normal priority, since a new thread inherits the priority of the one that starts it */
-    AttemptThreads(boolean lowersPriority, Executor launcher) {
+    AttemptThreads(boolean lowersPriority) {
         this.lowersPriority = lowersPriority;
-        this.launcher = launcher;
     }
 
     @Override
@@ -34,10 +31,8 @@ final class AttemptThreads implements Worker.AttemptExecutor, AutoCloseable {
                 ThreadPriority.lowerCurrentThread();
                 attempt.run();
             });
-        } else if (ThreadPriority.isCurrentThreadLowered()) {
-            launcher.execute(() -> normalThreads.execute(attempt));
         } else {
-            normalThreads.execute(attempt);
+            new NormalPriorityExecutor(normalThreads).execute(attempt);
         }
     }
 

@@ -33,14 +33,21 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Executes the leader's commands and reports to it. Attempts keep running, and results are kept, while there is none. */
 final class Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
     private final WorkerContext context;
     private final AttemptExecutor attemptExecutor;
 
     @GuardedBy("this")
     private final AttemptSlots slots;
+
+    @GuardedBy("this")
+    private final StuckAttempts stuckAttempts;
 
     @GuardedBy("this")
     private final Map<StageKey, WorkerStage> stages = new LinkedHashMap<>();
@@ -81,6 +88,7 @@ final class Worker {
         this.context = context;
         this.attemptExecutor = attemptExecutor;
         slots = new AttemptSlots(context.info());
+        stuckAttempts = new StuckAttempts(context.info());
     }
 
     /**
@@ -131,6 +139,14 @@ final class Worker {
     synchronized void sendHeartbeat() {
         leader.accept(new Heartbeat(
                 listProgress().stream().filter(AttemptProgress::started).toList(), draining));
+        for (Attempt attempt : stuckAttempts.selectAttempts(slots.listRunning())) {
+            LOG.warn(
+                    "Attempt {} loses its slot, because its thread has not returned since its cancellation",
+                    attempt.getId());
+            attempt.releaseCpuPermit();
+            var _ = slots.release(attempt);
+            startAdmittedAttempts();
+        }
         for (Attempt attempt : attempts.values()) {
             if (attempt.isShort() && attempt.getProgress().exceedsShortLimits()) {
                 attempt.getStage().demote();
@@ -260,6 +276,9 @@ final class Worker {
     private synchronized void finishAttempt(Attempt attempt, AttemptResult result) {
         if (attempts.remove(attempt.getId(), attempt)) {
             reportResult(result);
+        }
+        if (stuckAttempts.removeAttempt(attempt)) {
+            attempt.getStage().release();
         }
         releaseSlot(attempt);
     }

@@ -69,7 +69,7 @@ public final class WorkerNode implements AutoCloseable {
         CpuScheduler longCpu = new CpuScheduler(permitCount);
         // A preempted thread of low priority could not release its permit, so short attempts must not wait for that.
         CpuScheduler shortCpu = lowersPriority ? new CpuScheduler(permitCount) : longCpu;
-        attemptThreads = new AttemptThreads(lowersPriority, controlTransport.getScheduler());
+        attemptThreads = new AttemptThreads(lowersPriority);
         worker = new Worker(
                 new WorkerContext(
                         info,

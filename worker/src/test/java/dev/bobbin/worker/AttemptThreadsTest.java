@@ -3,6 +3,7 @@ package dev.bobbin.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import dev.bobbin.core.thread.NormalPriorityExecutor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,10 +23,8 @@ class AttemptThreadsTest {
     void shortAttemptDoesNotInheritThePriorityOfTheLongOneThatStartsIt() throws Exception {
         FutureTask<String> longPolicy = new FutureTask<>(AttemptThreadsTest::readPolicy);
         FutureTask<String> shortPolicy = new FutureTask<>(AttemptThreadsTest::readPolicy);
-        try (ExecutorService launcher = Executors.newSingleThreadExecutor();
-                AttemptThreads threads = new AttemptThreads(true, launcher)) {
-            String normalPolicy =
-                    launcher.submit(AttemptThreadsTest::readPolicy).get();
+        try (AttemptThreads threads = new AttemptThreads(true)) {
+            String normalPolicy = readPolicy();
 
             threads.execute(
                     () -> {
@@ -36,6 +35,18 @@ class AttemptThreadsTest {
 
             assertThat(longPolicy.get()).isEqualTo(SCHED_IDLE);
             assertThat(shortPolicy.get()).isEqualTo(normalPolicy);
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void sharedThreadDoesNotInheritThePriorityOfALongAttempt() throws Exception {
+        FutureTask<String> sharedPolicy = new FutureTask<>(AttemptThreadsTest::readPolicy);
+        try (ExecutorService pool = Executors.newCachedThreadPool();
+                AttemptThreads threads = new AttemptThreads(true)) {
+            threads.execute(() -> new NormalPriorityExecutor(pool).execute(sharedPolicy), false);
+
+            assertThat(sharedPolicy.get()).isEqualTo(readPolicy());
         }
     }
 

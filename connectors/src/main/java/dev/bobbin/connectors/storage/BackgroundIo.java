@@ -3,15 +3,16 @@ package dev.bobbin.connectors.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import dev.bobbin.core.thread.NormalPriorityExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** Runs storage calls on virtual threads. */
 public final class BackgroundIo {
-    private static final ExecutorService THREADS = Executors.newVirtualThreadPerTaskExecutor();
+    private static final Executor THREADS = new NormalPriorityExecutor(Executors.newVirtualThreadPerTaskExecutor());
 
     private BackgroundIo() {}
 

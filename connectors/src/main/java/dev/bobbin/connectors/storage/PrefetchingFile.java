@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,6 @@ final class PrefetchingFile implements InputFile {
 
     private static final int BLOCKS_AHEAD = 2;
     private static final int MAX_GAP_BYTES = 256 * 1024;
-    private static final ExecutorService FETCHERS = Executors.newVirtualThreadPerTaskExecutor();
 
     private final class Block {
         private final Range range;
@@ -42,7 +39,7 @@ final class PrefetchingFile implements InputFile {
 
         Future<byte[]> startFetch() {
             if (bytes == null) {
-                bytes = FETCHERS.submit(() -> fetcher.apply(range));
+                bytes = BackgroundIo.supply(() -> fetcher.apply(range));
             }
             return bytes;
         }

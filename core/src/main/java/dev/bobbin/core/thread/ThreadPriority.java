@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 
 /** Gives a thread Linux's {@code SCHED_IDLE} policy, under which any other thread that wakes preempts it. It does nothing on macOS. */
 public final class ThreadPriority {
@@ -21,6 +22,14 @@ public final class ThreadPriority {
             NativeFunctions.linkFunction("sched_setscheduler", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, ADDRESS));
     private static final ThreadLocal<Boolean> LOWERED = ThreadLocal.withInitial(() -> false);
 
+    /** Its thread starts before any is lowered. */
+    private static final ScheduledThreadPoolExecutor LAUNCHER = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("thread-launcher").daemon().factory());
+
+    static {
+        LAUNCHER.prestartCoreThread();
+    }
+
     private ThreadPriority() {}
 
     /** Cannot be undone, and applies to the threads that the current one starts. */
@@ -33,7 +42,12 @@ public final class ThreadPriority {
         }
     }
 
-    public static boolean isCurrentThreadLowered() {
-        return LOWERED.get();
+    /** Runs the brief {@code action} on the current thread, or asynchronously on another if this one is lowered. */
+    static void runAtNormalPriority(Runnable action) {
+        if (LOWERED.get()) {
+            LAUNCHER.execute(action);
+        } else {
+            action.run();
+        }
     }
 }

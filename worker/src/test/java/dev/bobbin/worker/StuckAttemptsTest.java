@@ -2,7 +2,6 @@ package dev.bobbin.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Splitter;
 import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.AttemptId;
@@ -10,27 +9,18 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.core.thread.Polling;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
-import dev.bobbin.rpc.Service;
-import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.client.SpoolClient;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.worker.protocol.StageDescriptor;
 import dev.bobbin.worker.protocol.WorkerControlMessage.AnnounceLeader;
 import dev.bobbin.worker.protocol.WorkerControlMessage.CancelAttempts;
 import dev.bobbin.worker.protocol.WorkerControlMessage.DefineStage;
 import dev.bobbin.worker.protocol.WorkerControlMessage.StartAttempt;
 import dev.bobbin.worker.protocol.WorkerInfo;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,16 +28,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class KnownWorkerIssuesTest {
     private static final QueryId QUERY_ID = new QueryId("q_c1");
     private static final long LOG_ID = 1;
     private static final long MEMORY_BYTES = 1 << 24;
-    private static final int POLICY_FIELD_INDEX = 40;
-    private static final String SCHED_IDLE = "5";
 
     private final RpcTransport transport = new RpcTransport(Configuration.of(Map.of()), "test", 1);
 
@@ -58,7 +44,6 @@ class KnownWorkerIssuesTest {
 
     /** The executor runs no attempt, so none returns. */
     @Test
-    @ExpectedFailure("canceled-attempt-keeps-slot")
     void canceledAttemptThatNeverReturnsLosesItsSlot(@TempDir Path directory) {
         AtomicInteger startedCount = new AtomicInteger();
         AttemptResources resources = new AttemptResources(new SpoolClient(transport), new CpuScheduler(1));
@@ -83,47 +68,11 @@ class KnownWorkerIssuesTest {
                         new CancelAttempts(1, List.of(stuck.attemptId())),
                         createStartCommand(1))
                 .forEach(command -> worker.handle(command, LOG_ID, _ -> {}));
-        var _ = Polling.waitUntil(Duration.ofSeconds(3), () -> {
+        for (int count = 0; count < StuckAttempts.TIMEOUT_HEARTBEAT_COUNT; count++) {
+            assertThat(startedCount).hasValue(1);
             worker.sendHeartbeat();
-            return startedCount.get() == 2;
-        });
+        }
         assertThat(startedCount).as("the started attempts").hasValue(2);
-    }
-
-    /** All transports of a process share the threads that look up names. An idle one of an earlier test hides the bug. */
-    @Test
-    @EnabledOnOs(OS.LINUX)
-    @ExpectedFailure(value = "pool-threads-inherit-idle-priority", isIntermittent = true)
-    void sharedThreadDoesNotInheritThePriorityOfALongAttempt() throws IOException {
-        transport.startThreads();
-        int port = transport
-                .listen(0, List.of(new Service<>(SpoolControlMessage.PROTOCOL, _ -> {})))
-                .port();
-        try (AttemptThreads threads = new AttemptThreads(true, transport.getScheduler())) {
-            threads.execute(
-                    () -> transport
-                            .connect(new NodeAddress("localhost", port), SpoolControlMessage.PROTOCOL, _ -> {})
-                            .join(),
-                    false);
-        }
-        assertThat(readLookupThreadPolicies()).doesNotContain(SCHED_IDLE);
-    }
-
-    private static List<String> readLookupThreadPolicies() throws IOException {
-        List<String> policies = new ArrayList<>();
-        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            for (Path thread : threads.toList()) {
-                try {
-                    String status = Files.readString(thread.resolve("stat"));
-                    if (status.contains("(name-lookup")) {
-                        policies.add(Splitter.on(' ').splitToList(status).get(POLICY_FIELD_INDEX));
-                    }
-                } catch (IOException _) {
-                    // The thread has ended since the listing.
-                }
-            }
-        }
-        return policies;
     }
 
     private static StartAttempt createStartCommand(int taskIndex) {
