@@ -28,7 +28,11 @@ public final class CoordinatorConfig {
     public static final ConfigKey<Long> STATEMENT_MEMORY = ConfigKey.ofSize(
             "query.statement-memory",
             null,
-            "Heap for large statements and logged results until they expire; by default a quarter. A user gets at most half.");
+            "Heap for statements, result columns and logged results until they expire; by default a quarter. A user gets at most half.");
+    public static final ConfigKey<Long> PLAN_MEMORY = ConfigKey.ofSize(
+            "query.plan-memory",
+            null,
+            "Heap for the plans, splits and tasks of unfinished queries; by default a quarter. A user gets at most half.");
     public static final ConfigKey<Duration> MAX_QUEUED_TIME = ConfigKey.ofDuration(
             "query.max-queued-time", "12h", "A query fails if it is not admitted within this time.");
     public static final ConfigKey<Duration> UNAVAILABLE_TIMEOUT = ConfigKey.ofDuration(
@@ -90,6 +94,7 @@ public final class CoordinatorConfig {
             DETACHED_RESULT_RETENTION,
             MAX_RESULT_FRACTION,
             STATEMENT_MEMORY,
+            PLAN_MEMORY,
             MAX_QUEUED_TIME,
             UNAVAILABLE_TIMEOUT,
             SPOOL_SPACE_TIMEOUT,

@@ -18,7 +18,9 @@ import org.apache.ratis.util.TimeDuration;
 /** Ratis's properties. {@code journal/raft-log.md} has the reasons and measurements. */
 final class RatisSettings {
     static final long MAX_ENTRY_BYTES = 8L << 20;
-    private static final long SEGMENT_BYTES = 16L << 20;
+    /** The heap holds the open segment and up to one more than {@link #CACHED_SEGMENT_COUNT} closed ones. */
+    private static final long SEGMENT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1L << 20, 16L << 20);
+
     private static final long SNAPSHOT_CHUNK_BYTES = 4L << 20;
     private static final int CACHED_SEGMENT_COUNT = 2;
 

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Decides when a snapshot is due: after an interval of entries or bytes, and when most queries have expired. The latest snapshot
- * and the log segments after it stay in the heap, so an idle coordinator would otherwise retain those of its last burst of queries.
+ * Decides when a snapshot is due: after an interval of entries or bytes, and when most queries have expired. The latest log
+ * segments stay in the heap, so an idle coordinator would otherwise retain those of its last burst of queries.
  */
 final class SnapshotSchedule {
     private static final long INTERVAL_BYTES = 256L << 20;

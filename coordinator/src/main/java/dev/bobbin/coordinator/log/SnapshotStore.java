@@ -1,12 +1,12 @@
 package dev.bobbin.coordinator.log;
 
-import com.google.common.io.ByteSource;
-import com.google.common.io.MoreFiles;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.core.io.FileSync;
 import dev.bobbin.core.serialization.RecordCodec;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,31 +23,37 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The snapshot files. A snapshot is written beside Ratis's directory and moved into it when it is synced. The content of the
- * latest one also stays in memory, to restore a damaged file from.
+ * The snapshot files. A snapshot is written beside Ratis's directory and moved into it when it is synced. An unsynced copy of
+ * the latest one stays beside the directory, to restore a damaged file from. No encoded snapshot is ever held in the heap.
  */
 final class SnapshotStore extends SimpleStateMachineStorage {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
 
     /** A snapshot that is synced but not yet published. */
-    record Draft(TermIndex lastEntry, MD5Hash digest, byte[] content) {}
+    record Draft(TermIndex lastEntry, MD5Hash digest) {}
 
-    private record SnapshotFile(Path path, byte[] content) {}
+    private record SnapshotFile(Path path, MD5Hash digest, long sizeBytes) {}
 
     private final Path draftFile;
+    private final Path draftCopyFile;
+    private final Path copyFile;
     private boolean hasOldSnapshots;
     private volatile boolean knownEmpty;
     private volatile @Nullable SnapshotFile latestFile;
 
     SnapshotStore(Path draftFile) {
         this.draftFile = draftFile;
+        draftCopyFile = draftFile.resolveSibling("snapshot-draft-copy");
+        copyFile = draftFile.resolveSibling("snapshot-copy");
     }
 
     Draft writeDraft(TermIndex lastEntry, ClusterState.Snapshot snapshot) throws IOException {
-        byte[] content = RecordCodec.encode(snapshot);
-        Files.write(draftFile, content);
+        try (OutputStream output = Files.newOutputStream(draftFile)) {
+            RecordCodec.encodeTo(output, snapshot);
+        }
         FileSync.sync(draftFile);
-        return new Draft(lastEntry, MD5FileUtil.computeMd5ForFile(draftFile.toFile()), content);
+        tryCopy(draftFile, draftCopyFile);
+        return new Draft(lastEntry, MD5FileUtil.computeMd5ForFile(draftFile.toFile()));
     }
 
     void publish(Draft draft) throws IOException {
@@ -60,33 +66,51 @@ final class SnapshotStore extends SimpleStateMachineStorage {
                 new SingleFileSnapshotInfo(new FileInfo(file.toPath(), draft.digest()), draft.lastEntry()));
         hasOldSnapshots = true;
         knownEmpty = false;
-        latestFile = new SnapshotFile(file.toPath(), draft.content());
+        latestFile = new SnapshotFile(file.toPath(), draft.digest(), file.length());
+        if (Files.exists(draftCopyFile)) {
+            Files.move(draftCopyFile, copyFile, StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     ClusterState.Snapshot read(SingleFileSnapshotInfo snapshot) throws IOException {
         Path file = snapshot.getFile().getPath();
-        if (!MD5FileUtil.computeMd5ForFile(file.toFile())
-                .equals(snapshot.getFile().getFileDigest())) {
+        MD5Hash digest = snapshot.getFile().getFileDigest();
+        if (!matchesDigest(file, digest)) {
             throw new IOException("Snapshot " + file + " does not match its digest");
         }
-        byte[] content = Files.readAllBytes(file);
-        latestFile = new SnapshotFile(file, content);
-        return RecordCodec.decode(content, ClusterState.Snapshot.class);
+        tryCopy(file, copyFile);
+        latestFile = new SnapshotFile(file, digest, Files.size(file));
+        try (InputStream input = Files.newInputStream(file)) {
+            return RecordCodec.decodeFrom(input, ClusterState.Snapshot.class);
+        }
     }
 
     long getLatestSizeBytes() {
         SnapshotFile file = latestFile;
-        return file == null ? 0 : file.content().length;
+        return file == null ? 0 : file.sizeBytes();
     }
 
     void restoreIfDamaged() throws IOException {
         SnapshotFile file = latestFile;
-        if (file != null
-                && !(Files.exists(file.path())
-                        && MoreFiles.asByteSource(file.path()).contentEquals(ByteSource.wrap(file.content())))) {
-            LOG.warn("Restoring the damaged snapshot {} from memory", file.path());
-            Files.write(file.path(), file.content());
+        if (file != null && !matchesDigest(file.path(), file.digest()) && matchesDigest(copyFile, file.digest())) {
+            LOG.warn("Restoring the damaged snapshot {} from {}", file.path(), copyFile);
+            Files.copy(copyFile, file.path(), StandardCopyOption.REPLACE_EXISTING);
             FileSync.sync(file.path());
+        }
+    }
+
+    private static boolean matchesDigest(Path file, MD5Hash digest) throws IOException {
+        return Files.exists(file)
+                && MD5FileUtil.computeMd5ForFile(file.toFile()).equals(digest);
+    }
+
+    /** The copy is optional, so a disk without room for it must not prevent the snapshot, which frees log segments. */
+    private static void tryCopy(Path source, Path target) throws IOException {
+        try {
+            Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+        } catch (IOException e) {
+            LOG.warn("Cannot copy {} to {}: {}", source, target, e.toString());
+            Files.deleteIfExists(target);
         }
     }
 

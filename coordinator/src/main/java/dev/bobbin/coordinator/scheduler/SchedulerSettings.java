@@ -22,6 +22,7 @@ public record SchedulerSettings(
         int chunkBytes,
         double maxResultFraction,
         long statementMemoryBytes,
+        long planMemoryBytes,
         long clientTimeoutMillis,
         long resultRetentionMillis,
         long detachedResultRetentionMillis,
@@ -53,6 +54,9 @@ public record SchedulerSettings(
                 configuration.get(CoordinatorConfig.MAX_RESULT_FRACTION),
                 configuration
                         .find(CoordinatorConfig.STATEMENT_MEMORY)
+                        .orElse(Runtime.getRuntime().maxMemory() / 4),
+                configuration
+                        .find(CoordinatorConfig.PLAN_MEMORY)
                         .orElse(Runtime.getRuntime().maxMemory() / 4),
                 configuration.get(CoordinatorConfig.CLIENT_TIMEOUT).toMillis(),
                 configuration.get(CoordinatorConfig.RESULT_RETENTION).toMillis(),

@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.state;
 
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.worker.protocol.AttemptStatistics;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,16 @@ public record AttemptSummary(
         long outputBytes,
         @Nullable Failure failure) {
     public AttemptSummary withState(AttemptState newState) {
+        return withOutcome(newState, failure);
+    }
+
+    AttemptSummary truncateMessage(int maxLength) {
+        return failure == null
+                ? this
+                : withOutcome(state, failure.withMessage(Texts.truncate(failure.message(), maxLength, "...")));
+    }
+
+    private AttemptSummary withOutcome(AttemptState newState, @Nullable Failure newFailure) {
         return new AttemptSummary(
                 attemptId,
                 workerId,
@@ -29,6 +40,6 @@ public record AttemptSummary(
                 statistics,
                 outputRowCount,
                 outputBytes,
-                failure);
+                newFailure);
     }
 }

@@ -10,6 +10,7 @@ import dev.bobbin.coordinator.state.LogRecord.ClusterDrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.CommitFailed;
 import dev.bobbin.coordinator.state.LogRecord.CommitPermitted;
 import dev.bobbin.coordinator.state.LogRecord.DrainChanged;
+import dev.bobbin.coordinator.state.LogRecord.HistoryDropped;
 import dev.bobbin.coordinator.state.LogRecord.LeaderElected;
 import dev.bobbin.coordinator.state.LogRecord.QueryExpired;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
@@ -310,6 +311,8 @@ public final class ClusterState {
             case ReaderClosed closed ->
                 findQuery(closed.queryId())
                         .ifPresent(query -> query.closeReader(closed.readerId(), closed.fullyRead()));
+            case HistoryDropped(QueryId queryId) ->
+                findQuery(queryId).filter(Query::hasEnded).ifPresent(this::dropHistory);
             case QueryExpired(QueryId queryId) ->
                 findQuery(queryId).filter(Query::canExpire).ifPresent(query -> expireQuery(query, effects));
             case TaskCommitted(AttemptSummary attempt, SavedObject output) ->
@@ -367,15 +370,22 @@ public final class ClusterState {
             historyTaskCount += countTasks(query);
         }
         while (historyTaskCount > MAX_HISTORY_TASK_COUNT && history.size() > 1) {
-            Query oldest = history.pollFirstEntry().getValue();
-            historyTaskCount -= countTasks(oldest);
-            oldest.getStages().forEach(StageState::dropHistory);
+            dropHistory(history.firstEntry().getValue());
         }
+    }
+
+    private void dropHistory(Query query) {
+        removeFromHistory(query);
+        query.getStages().forEach(StageState::dropHistory);
     }
 
     private void expireQuery(Query query, EntryEffects effects) {
         effects.expiredQueries().add(query);
         queries.remove(query.getId());
+        removeFromHistory(query);
+    }
+
+    private void removeFromHistory(Query query) {
         if (history.remove(query.getId()) != null) {
             historyTaskCount -= countTasks(query);
         }

@@ -15,9 +15,17 @@ public record Delivery(List<Long> readerIds, boolean fullyRead, boolean released
 
     static final Delivery INITIAL = new Delivery(List.of(SUBMITTER_READER_ID), false, false);
 
+    /** A client that attaches and never closes leaves its ID behind, so the oldest IDs are dropped beyond this count. */
+    private static final int MAX_READER_COUNT = 256;
+
     Delivery withReaderOpened(long readerId) {
         return new Delivery(
-                Stream.concat(readerIds.stream(), Stream.of(readerId)).toList(), fullyRead, released);
+                Stream.concat(
+                                readerIds.stream().skip(Math.max(0, readerIds.size() + 1 - MAX_READER_COUNT)),
+                                Stream.of(readerId))
+                        .toList(),
+                fullyRead,
+                released);
     }
 
     /** Is idempotent, since a client may repeat its last request. */

@@ -131,6 +131,9 @@ public sealed interface LogRecord {
     /** @param fullyRead whether the client was sent the successful end of the result */
     record ReaderClosed(QueryId queryId, long readerId, boolean fullyRead) implements QueryRecord {}
 
+    /** Drops the stage descriptions and the attempts of an ended query. Its result stays. */
+    record HistoryDropped(QueryId queryId) implements QueryRecord {}
+
     /** Removes an ended query, unless its change awaits clean-up. */
     record QueryExpired(QueryId queryId) implements QueryRecord {}
 

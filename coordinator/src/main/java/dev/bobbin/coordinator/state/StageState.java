@@ -23,6 +23,12 @@ public final class StageState {
 
     private static final double MIN_REPRESENTATIVE_FRACTION = 0.05;
 
+    /** After this many bytes of failures in a stage, the messages of further attempts are shortened. */
+    private static final long MAX_COMPLETE_FAILURE_BYTES = 1 << 20;
+
+    private static final int SHORT_MESSAGE_LENGTH = 256;
+
+    private final long planBytes;
     private final int taskCount;
     private final long inputSizeBytes;
     private StagePlan plan;
@@ -31,6 +37,7 @@ public final class StageState {
     private StageTotals totals;
     private int savedTaskCount;
     private long savedBytes;
+    private long failureBytes;
     private long locationVersion;
     private long generationVersion;
 
@@ -47,6 +54,11 @@ public final class StageState {
         phase = snapshot.phase();
         totals = snapshot.totals();
         tasks.forEach(task -> countWinner(task, 1));
+        planBytes = HeapSizes.estimateStage(plan);
+        failureBytes = tasks.stream()
+                .flatMap(task -> task.attempts().stream())
+                .mapToLong(attempt -> HeapSizes.estimateFailure(attempt.failure()))
+                .sum();
     }
 
     public int getId() {
@@ -141,6 +153,16 @@ public final class StageState {
                 .toList();
     }
 
+    /** Returns the estimated heap of the plan and the tasks. It is undefined once the query has ended. */
+    long getPlanBytes() {
+        return planBytes;
+    }
+
+    /** Returns the estimated heap of the attempts' failures. It is undefined once the history is dropped. */
+    long getFailureBytes() {
+        return failureBytes;
+    }
+
     void setTask(int taskIndex, Task task) {
         Task previous = tasks.set(taskIndex, task);
         countWinner(previous, -1);
@@ -158,7 +180,10 @@ public final class StageState {
         Task task = tasks.get(taskIndex);
         long inputBytes = plan.taskInputSizesBytes().length == 0 ? 0 : plan.taskInputSizesBytes()[taskIndex];
         totals = totals.add(attempt, task.firstOutput() != null, inputBytes);
-        setTask(taskIndex, task.withAttempt(attempt));
+        AttemptSummary kept =
+                failureBytes < MAX_COMPLETE_FAILURE_BYTES ? attempt : attempt.truncateMessage(SHORT_MESSAGE_LENGTH);
+        failureBytes += HeapSizes.estimateFailure(kept.failure());
+        setTask(taskIndex, task.withAttempt(kept));
     }
 
     /** A stage that ceases to be needed starts a new generation of each unsaved task, so that its attempts cannot win. */

@@ -2,10 +2,13 @@ package dev.bobbin.core.serialization;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.databind.DeserializationFeature;
@@ -39,6 +42,16 @@ public final class RecordCodec {
 
     public static byte[] encode(Object value) {
         return write(MAPPER, value);
+    }
+
+    /** Writes the encoding without holding it in memory, and closes {@code output}. */
+    public static void encodeTo(OutputStream output, Object value) {
+        writeTo(MAPPER, output, value);
+    }
+
+    /** Decodes all of {@code input} without holding it in memory, and closes it. */
+    public static <T> T decodeFrom(InputStream input, Class<T> type) {
+        return read(() -> MAPPER.readValue(input, type), type);
     }
 
     /** Like {@link #encode}, but also proves that the result can be decoded as {@code type}. */
@@ -82,16 +95,33 @@ public final class RecordCodec {
     }
 
     private static byte[] write(SmileMapper mapper, Object value) {
+        return write(() -> mapper.writeValueAsBytes(value), value);
+    }
+
+    private static void writeTo(SmileMapper mapper, OutputStream output, Object value) {
+        var _ = write(
+                () -> {
+                    mapper.writeValue(output, value);
+                    return output;
+                },
+                value);
+    }
+
+    private static <T> T write(Supplier<T> writer, Object value) {
         try {
-            return mapper.writeValueAsBytes(value);
+            return writer.get();
         } catch (RuntimeException e) {
             throw new SerializationException("Cannot encode " + value.getClass().getSimpleName(), e);
         }
     }
 
     private static <T> T read(SmileMapper mapper, byte[] bytes, Class<T> type) {
+        return read(() -> mapper.readValue(bytes, type), type);
+    }
+
+    private static <T> T read(Supplier<T> reader, Class<T> type) {
         try {
-            return requireNonNull(mapper.readValue(bytes, type), "The value is null");
+            return requireNonNull(reader.get(), "The value is null");
         } catch (RuntimeException e) {
             throw new SerializationException("Cannot decode " + type.getSimpleName(), e);
         }

@@ -106,18 +106,18 @@ public final class ClientRequests {
                     "Resource group '%s' already has %d queued queries"
                             .formatted(group.name(), group.maxQueuedQueries()));
         }
-        statementQuota.checkUser(session.user());
         QueryId queryId = createQueryId();
         byte[] slugKey = new byte[SLUG_KEY_BYTES];
         context.getSecretRandom().nextBytes(slugKey);
         CompletableFuture<QueryStatus> response = new CompletableFuture<>();
         QueryRegistered registration =
                 new QueryRegistered(queryId, slugKey, sql, session, group.name(), gatewayWaitMillis);
+        statementQuota.checkRegistration(registration);
         queries.register(registration, group, () -> {
             respondWithStatus(context.getState().findQuery(queryId).orElseThrow(), response);
             queries.find(queryId).ifPresent(planner::requestPlan);
         });
-        statementQuota.updateQuery(registration, null);
+        statementQuota.addRegistration(registration);
         return trackResponse(response);
     }
 

@@ -14,6 +14,7 @@ import dev.bobbin.coordinator.scheduler.capacity.SpoolQuotas;
 import dev.bobbin.coordinator.scheduler.commit.ChangeCleaner;
 import dev.bobbin.coordinator.scheduler.commit.ChangeCommitter;
 import dev.bobbin.coordinator.scheduler.commit.CommitGate;
+import dev.bobbin.coordinator.scheduler.query.HistoryQuota;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryDeadlines;
 import dev.bobbin.coordinator.scheduler.query.QueryResumer;
@@ -60,6 +61,7 @@ final class Leader {
     private final QueryPlanning planning;
     private final LiveQueries queries;
     private final StatementQuota statementQuota;
+    private final HistoryQuota historyQuota;
     private final WorkerPool workers;
     private final WorkerMonitor workerMonitor;
     private final SpoolManager spool;
@@ -93,7 +95,8 @@ final class Leader {
         this.planning = planning;
         context = new LeaderContext(term, state, settings, environment, clock, replicatedLog, this::runPass);
         queries = new LiveQueries(context);
-        statementQuota = new StatementQuota(settings.statementMemoryBytes());
+        statementQuota = new StatementQuota(settings.statementMemoryBytes(), settings.planMemoryBytes());
+        historyQuota = new HistoryQuota(context);
         workers = new WorkerPool(context);
         spool = new SpoolManager(context, queries);
         endedQueries = new EndedQueries(context, spool);
@@ -104,8 +107,8 @@ final class Leader {
         tasks = new TaskScheduler(context, queries, workers, spool, shortages, quotas, this::requestNextStep);
         workerMonitor = new WorkerMonitor(context, workers, tasks.getWorkerListener());
         reporter = new StatusReporter(context, queries, workers, spool, capacity, tasks, endedQueries);
-        statementPlanner = new StatementStarter(context, planning, admissionQueue, endedQueries);
-        stepPlanner = new StepPlanner(context, planning, tasks, spool, this::describeRun);
+        statementPlanner = new StatementStarter(context, planning, admissionQueue, endedQueries, statementQuota);
+        stepPlanner = new StepPlanner(context, planning, tasks, spool, statementQuota, this::describeRun);
         deadlines = new QueryDeadlines(context, queries);
         CommitGate commitGate = new CommitGate(context, deadlines::checkRunTime);
         requests = new ClientRequests(
@@ -116,7 +119,7 @@ final class Leader {
                 .filter(query -> !query.hasEnded())
                 .map(queries::refreshQuery)
                 .toList();
-        inherited.forEach(run -> statementQuota.updateQuery(run.getState().getRegistration(), null));
+        inherited.forEach(run -> statementQuota.updateQuery(run.getState()));
         resumer = new QueryResumer(context, inherited, run -> onQueryChanged(run.getState()));
         state.getQueries().forEach(this::onQueryChanged);
         lastTickMillis = context.getMillis();
@@ -150,7 +153,10 @@ final class Leader {
     /** Acts on the entry that this leader had in flight, which has just been applied. */
     void onEntryApplied(EntryEffects effects) {
         effects.queries().forEach(this::onQueryChanged);
-        effects.expiredQueries().forEach(query -> statementQuota.removeQuery(query.getRegistration()));
+        for (Query query : effects.expiredQueries()) {
+            statementQuota.removeQuery(query);
+            historyQuota.removeQuery(query.getId());
+        }
         if (!effects.reopenedStages().isEmpty()) {
             spool.onStageReopened();
         }
@@ -212,6 +218,8 @@ final class Leader {
             queries.refreshGroups();
             deadlines.checkDeadlines(reporter.findOutageReason());
             endedQueries.expireQueries();
+            endedQueries.expireDeliveredQueries(statementQuota.listUsersNearLimit());
+            statementQuota.releaseCleanedUpFiles();
             quotas.enforceQuotas();
             shortages.failOversizedQueries();
             shortages.restoreHeadroom();
@@ -233,7 +241,8 @@ final class Leader {
         if (query.hasEnded()) {
             queries.find(query.getId()).ifPresent(this::endQuery);
             endedQueries.onQueryChanged(query);
-            statementQuota.updateQuery(query.getRegistration(), query.getOutcome());
+            statementQuota.updateQuery(query);
+            historyQuota.updateQuery(query);
         } else {
             QueryRun run = queries.refreshQuery(query);
             context.runForQuery(query.getId(), () -> refreshQuery(run));

@@ -17,6 +17,9 @@ import java.util.Set;
 
 /** The queries that have not ended, and the shares of their groups and users. */
 public final class LiveQueries {
+    /** A client polls at once after its registration, so a query without a poll after this long is probably abandoned. */
+    private static final long FIRST_POLL_TIMEOUT_MILLIS = 2000;
+
     private final LeaderContext context;
     private final Map<QueryId, QueryRun> runs = new LinkedHashMap<>();
     private final Set<QueryRun> running = new LinkedHashSet<>();
@@ -68,7 +71,8 @@ public final class LiveQueries {
 
     /**
      * Returns whether a new query of the user must be refused. The group's unused running slots add to its queue for a user
-     * who can take one, so that neither a burst nor another user's backlog refuses a query that could run at once.
+     * who can take one, so that neither a burst nor another user's backlog refuses a query that could run at once. A query
+     * that its client never polls counts against its own user only.
      */
     public boolean isQueueFull(ResourceGroup group, String user) {
         UsageShare share = getGroupShare(group);
@@ -76,7 +80,18 @@ public final class LiveQueries {
         boolean userCanRun = userShare == null || userShare.getLiveQueryCount() < group.maxRunningQueriesPerUser();
         int unusedSlotCount = userCanRun ? Math.max(0, group.maxRunningQueries() - share.getAdmittedQueryCount()) : 0;
         int waitingCount = share.getLiveQueryCount() - share.getAdmittedQueryCount();
-        return waitingCount - unusedSlotCount >= group.maxQueuedQueries();
+        int excessCount = waitingCount - unusedSlotCount - group.maxQueuedQueries();
+        return excessCount >= 0 && excessCount >= countUnpolledQueries(group, user);
+    }
+
+    private long countUnpolledQueries(ResourceGroup group, String excludedUser) {
+        return runs.values().stream()
+                .filter(run -> !run.hasStarted()
+                        && context.getMillis() - run.getLastRequestMillis() >= FIRST_POLL_TIMEOUT_MILLIS)
+                .map(run -> QueryOwner.of(run.getState()))
+                .filter(owner ->
+                        owner.groupName().equals(group.name()) && !owner.user().equals(excludedUser))
+                .count();
     }
 
     /** Logs a new query, which counts against its group's queue from this call on. */

@@ -2,73 +2,144 @@ package dev.bobbin.coordinator.scheduler.query;
 
 import static dev.bobbin.core.config.Units.formatSize;
 
+import dev.bobbin.coordinator.CoordinatorConfig;
+import dev.bobbin.coordinator.state.HeapSizes;
+import dev.bobbin.coordinator.state.LogRecord;
+import dev.bobbin.coordinator.state.LogRecord.ChangePrepared;
 import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
-import dev.bobbin.coordinator.state.Outcome;
+import dev.bobbin.coordinator.state.Query;
+import dev.bobbin.core.buffer.UserQuota;
+import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Bounds the heap that statements, sessions and logged results take until their queries expire. Every coordinator holds
- * them, so without a bound one user's loop would exhaust the heap of all three.
+ * Bounds the heap that queries take in the replicated state. Every coordinator holds it, so without a bound one user's loop would
+ * exhaust the heap of all three. Plans have a quota of their own, so that retained statements never fail a running query.
  */
 public final class StatementQuota {
-    /** The bytes of each query that are not counted, so that no rate of ordinary statements reaches the quota. */
-    private static final long EXEMPT_BYTES = 4096;
+    /** An accepted statement is never refused for a result or an error of this size. */
+    private static final long MAX_UNCHECKED_BYTES = 1024;
 
-    private final long limitBytes;
-    private final Map<QueryId, Long> bytesByQuery = new HashMap<>();
-    private final Map<String, Long> bytesByUser = new HashMap<>();
-    private long totalBytes;
+    private record Charge(long statementBytes, long planBytes) {}
 
-    public StatementQuota(long limitBytes) {
-        this.limitBytes = limitBytes;
+    private static final Charge NO_CHARGE = new Charge(0, 0);
+
+    private final UserQuota statements;
+    private final UserQuota plans;
+    private final Map<QueryId, Charge> charges = new HashMap<>();
+    /** The ended queries whose file lists stay until their clean-up. */
+    private final Set<Query> queriesWithFiles = new LinkedHashSet<>();
+
+    public StatementQuota(long statementLimitBytes, long planLimitBytes) {
+        statements = new UserQuota(statementLimitBytes);
+        plans = new UserQuota(planLimitBytes);
     }
 
-    /**
-     * A user may hold at most as many bytes as the limit has left, so one user gets half of the limit and others always get
-     * a part.
-     *
-     * @throws BobbinException if the user may not register another statement
-     */
-    public void checkUser(String user) {
-        long userBytes = bytesByUser.getOrDefault(user, 0L);
-        if (userBytes > limitBytes - totalBytes) {
-            throw new BobbinException(
-                    StandardErrorCode.QUERY_QUEUE_FULL,
-                    "The user's recent statements and their logged results take %s, and only %s of query.statement-memory are free"
-                            .formatted(formatSize(userBytes), formatSize(Math.max(0, limitBytes - totalBytes))));
+    /** @throws BobbinException if the user may not register the statement */
+    public void checkRegistration(QueryRegistered registration) {
+        String user = registration.session().user();
+        long sizeBytes = HeapSizes.estimateRegistration(registration);
+        if (Math.max(statements.getUserBytes(user), 2 * sizeBytes) > statements.getFreeBytes()) {
+            throw new BobbinException(describeStatementRefusal(user, sizeBytes), null);
         }
     }
 
-    /** Called when the registration is proposed, with no outcome, and again when the query has ended. */
-    public void updateQuery(QueryRegistered registration, @Nullable Outcome outcome) {
-        long sizeBytes = (long) registration.sql().length()
-                + registration.session().toString().length()
-                + (outcome == null
-                        ? 0
-                        : outcome.pages().stream()
-                                .mapToLong(page -> page.length)
-                                .sum());
-        setBytes(registration, Math.max(0, sizeBytes - EXEMPT_BYTES));
+    /** Called when the registration is proposed. */
+    public void addRegistration(QueryRegistered registration) {
+        setCharge(registration, new Charge(HeapSizes.estimateRegistration(registration), 0));
     }
 
-    public void removeQuery(QueryRegistered registration) {
-        setBytes(registration, 0);
+    /** Charges a planned record before it is queued or proposed. If it does not fit, returns why the query must fail instead. */
+    public Optional<Failure> reserveRecord(Query query, LogRecord record) {
+        String user = query.getRegistration().session().user();
+        boolean admitted = query.getAdmission() != null;
+        long statementBytes = HeapSizes.estimateStatementGrowth(record);
+        if (statementBytes > MAX_UNCHECKED_BYTES
+                && !(admitted && record instanceof ChangePrepared)
+                && !statements.canAdd(user, statementBytes)) {
+            return Optional.of(describeStatementRefusal(user, statementBytes));
+        }
+        Charge charge = charges.getOrDefault(query.getId(), NO_CHARGE);
+        long planBytes = HeapSizes.estimatePlanGrowth(record);
+        // A running query is not failed for the plans of its user's other queries.
+        long heldBytes = admitted ? charge.planBytes() : plans.getUserBytes(user);
+        if (planBytes > 0 && heldBytes + planBytes > plans.getFreeBytes() - planBytes) {
+            return Optional.of(describeRefusal(
+                    planBytes,
+                    CoordinatorConfig.PLAN_MEMORY,
+                    admitted ? "its earlier steps" : "the user's unfinished queries",
+                    heldBytes,
+                    plans));
+        }
+        setCharge(
+                query.getRegistration(),
+                new Charge(charge.statementBytes() + statementBytes, HeapSizes.estimatePlan(query) + planBytes));
+        return Optional.empty();
     }
 
-    private void setBytes(QueryRegistered registration, long sizeBytes) {
-        long deltaBytes = sizeBytes - bytesByQuery.getOrDefault(registration.queryId(), 0L);
-        totalBytes += deltaBytes;
-        addBytes(bytesByQuery, registration.queryId(), deltaBytes);
-        addBytes(bytesByUser, registration.session().user(), deltaBytes);
+    /** Charges what the query holds, and drops its reservations. Called for an inherited query, and for one that has ended. */
+    public void updateQuery(Query query) {
+        Charge charge = new Charge(HeapSizes.estimateStatement(query), HeapSizes.estimatePlan(query));
+        setCharge(query.getRegistration(), charge);
+        if (query.hasEnded() && charge.planBytes() > 0) {
+            queriesWithFiles.add(query);
+        } else {
+            queriesWithFiles.remove(query);
+        }
     }
 
-    private static <K> void addBytes(Map<K, Long> sizes, K key, long deltaBytes) {
-        sizes.merge(key, deltaBytes, Long::sum);
-        sizes.remove(key, 0L);
+    public void releaseCleanedUpFiles() {
+        queriesWithFiles.stream().filter(Query::canExpire).toList().forEach(this::updateQuery);
+    }
+
+    public void removeQuery(Query query) {
+        setCharge(query.getRegistration(), NO_CHARGE);
+        charges.remove(query.getId());
+        queriesWithFiles.remove(query);
+    }
+
+    /** Returns the users whose statements will soon be refused, unless some expire. */
+    public Set<String> listUsersNearLimit() {
+        return statements.getUsers().stream()
+                .filter(user -> statements.getUserBytes(user) > statements.getFreeBytes() / 4 * 3)
+                .collect(Collectors.toSet());
+    }
+
+    private Failure describeStatementRefusal(String user, long sizeBytes) {
+        return describeRefusal(
+                sizeBytes,
+                CoordinatorConfig.STATEMENT_MEMORY,
+                "the user's recent statements and their results",
+                statements.getUserBytes(user),
+                statements);
+    }
+
+    private static Failure describeRefusal(
+            long sizeBytes, ConfigKey<Long> key, String holder, long heldBytes, UserQuota quota) {
+        return Failure.of(
+                StandardErrorCode.QUERY_QUEUE_FULL,
+                "The query needs %s of %s, and %s take %s. Only %s are free, and as much as they take must stay free"
+                        .formatted(
+                                formatSize(sizeBytes),
+                                key.name(),
+                                holder,
+                                formatSize(heldBytes),
+                                formatSize(Math.max(0, quota.getFreeBytes()))));
+    }
+
+    private void setCharge(QueryRegistered registration, Charge charge) {
+        Charge previous = Objects.requireNonNullElse(charges.put(registration.queryId(), charge), NO_CHARGE);
+        statements.addBytes(registration.session().user(), charge.statementBytes() - previous.statementBytes());
+        plans.addBytes(registration.session().user(), charge.planBytes() - previous.planBytes());
     }
 }

@@ -6,11 +6,13 @@ import dev.bobbin.coordinator.scheduler.capacity.AdmissionQueue;
 import dev.bobbin.coordinator.scheduler.capacity.EndedQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
+import dev.bobbin.coordinator.scheduler.query.StatementQuota;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.ChangePrepared;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.coordinator.state.LogRecord.QueryFinished;
+import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -20,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Has each statement planned off the scheduler thread, and acts on the plan after the client's first poll. */
@@ -28,11 +31,17 @@ public final class StatementStarter {
     private final QueryPlanning planning;
     private final AdmissionQueue admissionQueue;
     private final EndedQueries endedQueries;
+    private final StatementQuota quota;
     private final Set<QueryRun> queriesToPlan = new LinkedHashSet<>();
     private final Set<QueryRun> queriesAwaitingLimits = new LinkedHashSet<>();
 
     public StatementStarter(
-            LeaderContext context, QueryPlanning planning, AdmissionQueue admissionQueue, EndedQueries endedQueries) {
+            LeaderContext context,
+            QueryPlanning planning,
+            AdmissionQueue admissionQueue,
+            EndedQueries endedQueries,
+            StatementQuota quota) {
+        this.quota = quota;
         this.context = context;
         this.planning = planning;
         this.admissionQueue = admissionQueue;
@@ -76,32 +85,50 @@ public final class StatementStarter {
         context.await(
                 run.getId(),
                 () -> planning.planStatement(run.getState().getRegistration(), limits),
-                plan -> onPlanned(run, () -> applyPlan(run, plan)),
-                failure -> onPlanned(run, () -> finishWith(run, new QueryFailed(run.getId(), failure))));
+                plan -> onPlanned(run, () -> prepareAction(run, plan)),
+                failure -> onPlanned(run, () -> prepareEnd(run, new QueryFailed(run.getId(), failure))));
     }
 
-    private void onPlanned(QueryRun run, Runnable action) {
+    private void onPlanned(QueryRun run, Supplier<Runnable> preparation) {
         if (run.hasEnded()) {
             planning.forgetQuery(run.getId());
         } else {
             run.enterPhase(QueryRun.Phase.PLANNED);
+            Runnable action = preparation.get();
             run.runWhenStarted(() -> context.runForQuery(run.getId(), action));
         }
     }
 
-    private void applyPlan(QueryRun run, QueryPlanning.StatementPlan plan) {
-        switch (plan) {
-            case QueryPlanning.Answer answer -> finishWith(run, answer.finished());
+    /** Returns what the first poll does. The plan is charged at once, since it stays in the heap until then. */
+    private Runnable prepareAction(QueryRun run, QueryPlanning.StatementPlan plan) {
+        return switch (plan) {
+            case QueryPlanning.Answer answer -> prepareEnd(run, answer.finished());
             case QueryPlanning.Commit(PlannedChange change) ->
-                finishWith(run, new ChangePrepared(run.getId(), change, Query.digestWinners(List.of()), List.of()));
-            case QueryPlanning.Kill kill -> killQuery(run, kill);
-            case QueryPlanning.Run planned -> admissionQueue.add(run, planned.firstStep());
-            case QueryPlanning.NeedsLimits _ -> {
-                run.enterPhase(QueryRun.Phase.REGISTERED);
-                queriesAwaitingLimits.add(run);
-                context.requestPass();
-            }
+                prepareEnd(run, new ChangePrepared(run.getId(), change, Query.digestWinners(List.of()), List.of()));
+            case QueryPlanning.Kill kill -> () -> killQuery(run, kill);
+            case QueryPlanning.Run(StepPlanned firstStep) ->
+                reserveRecord(run, firstStep, () -> admissionQueue.add(run, firstStep));
+            case QueryPlanning.NeedsLimits _ ->
+                () -> {
+                    run.enterPhase(QueryRun.Phase.REGISTERED);
+                    queriesAwaitingLimits.add(run);
+                    context.requestPass();
+                };
+        };
+    }
+
+    private Runnable prepareEnd(QueryRun run, LogRecord record) {
+        return reserveRecord(run, record, () -> finishWith(run, record));
+    }
+
+    /** Returns {@code action}, or one that fails the query if the quota has no room for {@code record}. */
+    private Runnable reserveRecord(QueryRun run, LogRecord record, Runnable action) {
+        Optional<Failure> refusal = quota.reserveRecord(run.getState(), record);
+        if (refusal.isEmpty()) {
+            return action;
         }
+        planning.forgetQuery(run.getId());
+        return () -> finishWith(run, new QueryFailed(run.getId(), refusal.get()));
     }
 
     private void finishWith(QueryRun run, LogRecord record) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.QueryPlanning;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
+import dev.bobbin.coordinator.scheduler.query.StatementQuota;
 import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
 import dev.bobbin.coordinator.scheduler.task.TaskScheduler;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,7 @@ public final class StepPlanner {
     private final QueryPlanning planning;
     private final TaskScheduler tasks;
     private final SpoolManager spool;
+    private final StatementQuota quota;
     private final Function<Query, CompletableFuture<QueryFinished>> runDescriber;
     private final Set<QueryRun> queriesToCheck = new LinkedHashSet<>();
 
@@ -49,11 +52,13 @@ public final class StepPlanner {
             QueryPlanning planning,
             TaskScheduler tasks,
             SpoolManager spool,
+            StatementQuota quota,
             Function<Query, CompletableFuture<QueryFinished>> runDescriber) {
         this.context = context;
         this.planning = planning;
         this.tasks = tasks;
         this.spool = spool;
+        this.quota = quota;
         this.runDescriber = runDescriber;
     }
 
@@ -144,6 +149,11 @@ public final class StepPlanner {
         outages.remove(run);
         if (run.hasEnded()) {
             planning.forgetQuery(run.getId());
+            return;
+        }
+        Optional<Failure> refusal = quota.reserveRecord(run.getState(), planned);
+        if (refusal.isPresent()) {
+            context.failQuery(run.getId(), refusal.get());
             return;
         }
         context.getLog().append(planned, () -> {

@@ -1,0 +1,100 @@
+package dev.bobbin.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.coordinator.api.QueryStatus;
+import dev.bobbin.core.session.Session;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The bounds on what coordinators keep for a user, and that one user at a bound stops no other. */
+class CoordinatorMemoryTest {
+    private static final QuerySpec SMALL_QUERY = QuerySpec.createChain(1, 1, 10);
+
+    private final ClusterOptions options = new ClusterOptions();
+
+    @Test
+    void deliveredQueriesOfAUserAtTheLimitExpireEarly() {
+        options.properties.put("query.statement-memory", "256kB");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient other = runQuery(cluster, SMALL_QUERY, "other");
+        SimulatedClient unread = cluster.submit(SMALL_QUERY, createSession("loader"));
+        unread.abandonsResult = true;
+        List<SimulatedClient> loop = IntStream.range(0, 80)
+                .mapToObj(_ -> runQuery(cluster, SMALL_QUERY, "loader"))
+                .toList();
+        assertThat(loop.getLast().failure.message()).contains("query.statement-memory");
+        assertThat(runQuery(cluster, SMALL_QUERY, "other").failure).isNull();
+
+        cluster.events.runFor(125_000);
+
+        assertThat(runQuery(cluster, SMALL_QUERY, "loader").failure).isNull();
+        assertThat(cluster.getLeaderRequests().listQueries())
+                .extracting(QueryStatus::queryId)
+                .contains(other.queryId, unread.queryId)
+                .doesNotContain(loop.getFirst().queryId);
+    }
+
+    @Test
+    void planBeyondTheLimitFailsOnlyItsQuery() {
+        options.properties.put("query.plan-memory", "256kB");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient running = cluster.submit(QuerySpec.createChain(3, 4, 3000), createSession("user"));
+
+        assertThat(runQuery(cluster, QuerySpec.createChain(1, 200, 10), "user")
+                        .failure
+                        .message())
+                .contains("query.plan-memory");
+        assertThat(runQuery(cluster, QuerySpec.createChain(2, 100, 10), "user")
+                        .failure
+                        .message())
+                .contains("its earlier steps");
+
+        cluster.runUntilDone(running);
+        assertThat(running.failure).isNull();
+    }
+
+    @Test
+    void oldestAttemptHistoryIsDroppedAndRefusesNothing() {
+        options.properties.put("query.plan-memory", "256kB");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+
+        for (int index = 0; index < 8; index++) {
+            assertThat(runQuery(cluster, QuerySpec.createChain(2, 50, 10), "user").failure)
+                    .isNull();
+        }
+        cluster.events.runFor(1000);
+
+        assertThat(List.of(cluster.clients.getFirst(), cluster.clients.getLast()))
+                .extracting(client -> cluster.getLeaderRequests().getDetails(client.queryId).join().attempts().stream()
+                        .anyMatch(attempt -> attempt.attemptId().taskId().stageId() == 0))
+                .containsExactly(false, true);
+    }
+
+    @Test
+    void unpolledStatementsFillTheQueueForTheirOwnUserOnly(@TempDir Path directory) throws IOException {
+        options.setResourceGroups(directory, "[{'name': 'default', 'maxRunningQueries': 2, 'maxQueuedQueries': 2}]");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        for (int index = 0; index < 4; index++) {
+            var _ = cluster.getLeaderRequests().register("unpolled", createSession("user"), null);
+        }
+        cluster.events.runFor(3000);
+
+        assertThat(runQuery(cluster, SMALL_QUERY, "user").failure.name()).isEqualTo("QUERY_QUEUE_FULL");
+        assertThat(runQuery(cluster, SMALL_QUERY, "other").failure).isNull();
+    }
+
+    private static SimulatedClient runQuery(SimulatedCluster cluster, QuerySpec spec, String user) {
+        SimulatedClient client = cluster.submit(spec, createSession(user));
+        cluster.runUntilDone(client);
+        return client;
+    }
+
+    private static Session createSession(String user) {
+        return Session.of(user, null, null, 0);
+    }
+}
