@@ -82,7 +82,7 @@ public final class CoordinatorConfig {
     public static final ConfigKey<Duration> OBJECT_LOSS_TIMEOUT = ConfigKey.ofDuration(
             "scheduler.object-loss-timeout",
             "15s",
-            "The wait for an absent replica after a failover or an outage of most spool nodes, and before a third loss.");
+            "The wait for an absent replica after a failover or an outage of most spool nodes, and for one that workers cannot read.");
     public static final ConfigKey<Duration> INVENTORY_INTERVAL = ConfigKey.ofDuration(
             "scheduler.inventory-interval", "20s", "The time between two comparisons of a spool node with the log.");
 

@@ -24,17 +24,10 @@ public sealed interface SpoolControlMessage {
     /**
      * The first message of every connection, repeated twice a second.
      *
-     * @param capacityBytes the configured capacity, or less if the file system has less room
-     * @param usedBytes the size of the node's files, including deleted objects that await compaction
      * @param draining whether the node refuses new objects, by command or because its disk keeps failing
      */
     record Heartbeat(
-            SpoolEndpoint endpoint,
-            LogPosition logPosition,
-            long capacityBytes,
-            long usedBytes,
-            int openWriteCount,
-            boolean draining)
+            SpoolEndpoint endpoint, LogPosition logPosition, DiskStatus disk, int openWriteCount, boolean draining)
             implements Report {}
 
     /** Answers {@link ListInventory} with every sealed object. */

@@ -67,7 +67,7 @@ abstract class SpoolTestBase {
     }
 
     long getUsedBytes(int nodeIndex) {
-        return cluster.getNode(nodeIndex).getStatus().usedBytes();
+        return cluster.getNode(nodeIndex).getStatus().disk().usedBytes();
     }
 
     Path findLargestFile(int nodeIndex) throws IOException {

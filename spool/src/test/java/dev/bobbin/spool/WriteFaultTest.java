@@ -5,6 +5,9 @@ import static dev.bobbin.spool.TestObject.QUERY_ID;
 import static dev.bobbin.spool.TestObject.createAttemptId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.core.id.AttemptId;
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.id.TaskId;
 import dev.bobbin.spool.SpoolControlMessage.DeleteObjects;
 import dev.bobbin.spool.SpoolControlMessage.EndQuery;
 import dev.bobbin.spool.SpoolControlMessage.SetDraining;
@@ -20,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -259,6 +263,22 @@ class WriteFaultTest extends SpoolTestBase {
         }
         assertThat(cluster.getNode(0).getStatus().draining()).isTrue();
         assertReplicated(LARGE.write(cluster, 2), LARGE, "spool1", "spool2");
+    }
+
+    @Test
+    void aSmallQueryCanWriteToANodeThatALargeOneHasFilled() {
+        cluster.stopNode(0);
+        cluster.startNode(0, Map.of("spool.capacity", "40MB"));
+        List<SpoolEndpoint> candidates = cluster.getEndpoints().subList(0, 2);
+        TestObject content = TestObject.generate(3, 1, 1, 900_000);
+        assertFails(
+                () -> IntStream.range(0, 100).forEach(index -> content.write(cluster.getClient(), index, candidates)),
+                SpoolErrorCode.SPOOL_FULL);
+        AttemptId otherQuery = new AttemptId(new TaskId(new QueryId("q2_c1"), 0, 0), 0, 1, 0);
+        try (ObjectWriter writer = cluster.getClient().createWriter(otherQuery, candidates)) {
+            content.appendRuns(writer, 0, 1);
+            assertReplicated(writer.seal(1).join(), content, "spool0", "spool1");
+        }
     }
 
     /** Writes half of the large object, so that both replicas have a prefix that the writer no longer holds. */

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     of {@code WinnerRestored} and {@code TaskCommitted} is applied first decides between the two.
  * @param firstOutput the output that was saved first, which every recomputation must equal
  * @param placementSequence the {@link ClusterState#getSequence} at which the winner last gained a replica
- * @param lossCount how often all replicas of a needed winner were lost
+ * @param lossCount how often all replicas of a needed winner were lost. An absence does not count.
+ * @param recomputationFailed whether the winner was absent and could not be recomputed, so that its nodes are awaited longer
  * @param attempts those that have ended, of all generations
  */
 public record Task(
@@ -28,13 +29,14 @@ public record Task(
         @Nullable SavedObject firstOutput,
         long placementSequence,
         int lossCount,
+        boolean recomputationFailed,
         List<AttemptSummary> attempts) {
     /** The retry budget: the first attempt and 4 retries. */
     public static final int MAX_FAILED_ATTEMPTS = 5;
 
     static final int MAX_LOSS_COUNT = 3;
     static final int MAX_OUT_OF_MEMORY_FAILURES = 2;
-    static final Task NEW = new Task(0, null, null, null, 0, 0, List.of());
+    static final Task NEW = new Task(0, null, null, null, 0, 0, false, List.of());
 
     public boolean isSaved() {
         return winner != null;
@@ -89,27 +91,63 @@ public record Task(
                 .addAll(attempts)
                 .add(attempt)
                 .build();
-        return new Task(generation, winner, absentWinner, firstOutput, placementSequence, lossCount, extended);
+        return new Task(
+                generation,
+                winner,
+                absentWinner,
+                firstOutput,
+                placementSequence,
+                lossCount,
+                recomputationFailed,
+                extended);
     }
 
     Task withWinner(SavedObject output, long sequence) {
         return new Task(
-                generation, output, null, firstOutput == null ? output : firstOutput, sequence, lossCount, attempts);
+                generation,
+                output,
+                null,
+                firstOutput == null ? output : firstOutput,
+                sequence,
+                lossCount,
+                recomputationFailed,
+                attempts);
     }
 
     Task withAbsentWinner(SavedObject output) {
-        return new Task(generation, null, output, firstOutput, placementSequence, lossCount, attempts);
+        return new Task(
+                generation, null, output, firstOutput, placementSequence, lossCount, recomputationFailed, attempts);
     }
 
     Task withoutObject() {
-        return new Task(generation, null, null, firstOutput, 0, lossCount, attempts);
+        return new Task(generation, null, null, firstOutput, 0, lossCount, recomputationFailed, attempts);
     }
 
     Task withNextGeneration() {
-        return new Task(generation + 1, winner, absentWinner, firstOutput, placementSequence, lossCount, attempts);
+        return new Task(
+                generation + 1,
+                winner,
+                absentWinner,
+                firstOutput,
+                placementSequence,
+                lossCount,
+                recomputationFailed,
+                attempts);
     }
 
     Task withAnotherLoss() {
-        return new Task(generation, winner, absentWinner, firstOutput, placementSequence, lossCount + 1, attempts);
+        return new Task(
+                generation,
+                winner,
+                absentWinner,
+                firstOutput,
+                placementSequence,
+                lossCount + 1,
+                recomputationFailed,
+                attempts);
+    }
+
+    Task withFailedRecomputation() {
+        return new Task(generation, winner, absentWinner, firstOutput, placementSequence, lossCount, true, attempts);
     }
 }

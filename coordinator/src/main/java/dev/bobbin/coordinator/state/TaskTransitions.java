@@ -37,7 +37,7 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
         // No task reads a list of files, and a commit is conditional on the winners whose lists it has.
         if (expected != null && !query.writesFiles(stage) && !hasEqualContent(expected, output)) {
             stage.addAttempt(attempt.withState(AttemptState.DISCARDED));
-            failQuery(query, describeMismatch(expected, output));
+            failUnlessRestorable(query, task, describeMismatch(expected, output));
             return;
         }
         stage.addAttempt(attempt);
@@ -52,7 +52,6 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
         Task saved = stage.getTask(taskId.taskIndex()).withWinner(winner, sequence);
         if (task.absentWinner() != null) {
             effects.releasedObjects().add(task.absentWinner());
-            saved = saved.withAnotherLoss();
         }
         stage.setTask(taskId.taskIndex(), saved);
         if (stage.isSaved()) {
@@ -77,16 +76,41 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
         } else if (failure.hasCode(ConnectorErrorCode.FILE_MISSING)) {
             // A worker that lacks the shared mount sees no file, so one worker's report proves nothing.
             if (failedAttempts.size() >= Task.MAX_FAILED_ATTEMPTS) {
-                failQuery(query, failure);
+                failUnlessRestorable(query, task, failure);
             }
         } else if (!failure.retryable()) {
-            failQuery(query, failure);
+            failUnlessRestorable(query, task, failure);
         } else if (stage.getTask(taskId.taskIndex()).countOutOfMemoryFailures() >= Task.MAX_OUT_OF_MEMORY_FAILURES) {
             String message = "Task %s ran out of memory again, on a worker without other tasks of its stage: %s"
                     .formatted(taskId, failure.message());
             failQuery(query, Failure.of(StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT, message));
         } else if (failedAttempts.size() >= Task.MAX_FAILED_ATTEMPTS) {
             failQuery(query, describeExhaustedBudget(taskId, failedAttempts));
+        }
+    }
+
+    /**
+     * A task that was saved before may not be repeatable, as when its file has changed since. If it runs only because nodes are absent,
+     * their objects become winners again, and the query waits for those nodes instead of failing.
+     */
+    private void failUnlessRestorable(Query query, Task failedTask, Failure failure) {
+        boolean restored = false;
+        for (StageState stage : failedTask.firstOutput() == null ? List.<StageState>of() : query.getStages()) {
+            for (int taskIndex = 0; taskIndex < stage.getTasks().size(); taskIndex++) {
+                Task task = stage.getTask(taskIndex);
+                SavedObject absent = task.absentWinner();
+                if (absent != null && !task.recomputationFailed()) {
+                    stage.setTask(
+                            taskIndex,
+                            task.withWinner(absent, task.placementSequence()).withFailedRecomputation());
+                    restored = true;
+                }
+            }
+        }
+        if (restored) {
+            query.updateStages(epochMillis, effects);
+        } else {
+            failQuery(query, failure);
         }
     }
 
@@ -116,7 +140,7 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
         TaskId taskId = winner.attemptId().taskId();
         StageState stage = query.getStage(taskId.stageId());
         Task task = stage.getTask(taskId.taskIndex());
-        if (!query.hasEnded() && stage.isNeeded() && task.canSurviveLoss()) {
+        if (!query.hasEnded() && stage.isNeeded()) {
             stage.setTask(taskId.taskIndex(), task.withAbsentWinner(winner).withNextGeneration());
             query.updateStages(epochMillis, effects);
         }

@@ -7,6 +7,7 @@ import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.LogEntry;
 import dev.bobbin.coordinator.state.LogRecord;
+import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
@@ -90,7 +91,8 @@ class ResultDurabilityTest {
                     .coordinator
                     .onSpoolReport(
                             createDeadConnection(),
-                            new Heartbeat(node.getEndpoint(), LogPosition.INITIAL, 1, 0, 0, false));
+                            new Heartbeat(
+                                    node.getEndpoint(), LogPosition.INITIAL, DiskStatus.ofEmptyDisk(1), 0, false));
             node.crash(false);
             node.wipeDisk();
             node.start();
@@ -124,7 +126,9 @@ class ResultDurabilityTest {
             cluster.log
                     .getLeader()
                     .coordinator
-                    .onSpoolReport(createDeadConnection(), new Heartbeat(earlier, LogPosition.INITIAL, 1, 0, 0, false));
+                    .onSpoolReport(
+                            createDeadConnection(),
+                            new Heartbeat(earlier, LogPosition.INITIAL, DiskStatus.ofEmptyDisk(1), 0, false));
         }
         cluster.events.runUntil(
                 "the removal", 1000, () -> getResult(cluster).replicas().isEmpty());

@@ -1,9 +1,12 @@
 package dev.bobbin.coordinator.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.bobbin.coordinator.api.ClusterStatus;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.api.QueryDetails;
 import dev.bobbin.coordinator.scheduler.leader.ClientRequests;
+import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
@@ -97,6 +100,15 @@ final class SimulatedCluster {
         specsBySql.put(sql, spec);
         clients.add(new SimulatedClient(this, spec, sql, session, gatewayWaitMillis));
         return clients.getLast();
+    }
+
+    /** Returns a query whose first stage is saved, and is needed for at least ten minutes. */
+    SimulatedClient startLongReader(int inputTaskCount) {
+        SimulatedClient client = submit(
+                QuerySpec.of(StageSpec.of(0, inputTaskCount, List.of(), 10), StageSpec.of(1, 1, List.of(0), 600_000)));
+        events.runFor(2000);
+        checkState(getWinners().size() == inputTaskCount, "The first stage is not saved");
+        return client;
     }
 
     long runUntilDone(SimulatedClient client) {

@@ -3,8 +3,10 @@ package dev.bobbin.coordinator.simulation;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.rpc.NodeAddress;
+import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
+import dev.bobbin.spool.SpaceLimits;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolControlMessage.Command;
 import dev.bobbin.spool.SpoolControlMessage.DeleteObjects;
@@ -30,7 +32,6 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     private static final long HEARTBEAT_MILLIS = 500;
     private static final int MAX_COPY_MILLIS = 300;
     private static final long LATE_SYNC_MILLIS = 1000;
-    private static final double WRITABLE_FRACTION = 0.95;
 
     record StoredObject(long sizeBytes, long content) {}
 
@@ -79,6 +80,9 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     /** Whether task output fails to be written, although the node looks healthy. */
     boolean failsWrites;
 
+    /** A stalled operation fails at once, as if its timeout had passed. */
+    DiskStatus.Health diskHealth = DiskStatus.Health.HEALTHY;
+
     final Set<AttemptId> scrubbedObjectIds = new HashSet<>();
 
     private final List<Link<SpoolControlMessage>> controlLinks = new ArrayList<>();
@@ -126,14 +130,17 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
                 controlLinks.add(link);
                 link.client.onMessage = message -> handleCommand((Command) message, link);
                 coordinator.acceptSpoolNode(link);
-                link.client.send(catalog.createHeartbeat(capacityBytes, usedBytes));
+                link.client.send(catalog.createHeartbeat(capacityBytes, usedBytes, diskHealth));
             });
         }
-        repeat(HEARTBEAT_MILLIS, () -> broadcast(catalog.createHeartbeat(capacityBytes, usedBytes)));
+        repeat(HEARTBEAT_MILLIS, () -> broadcast(catalog.createHeartbeat(capacityBytes, usedBytes, diskHealth)));
     }
 
     /** Writes and seals an object, or throws as the real node does. */
     void writeObject(AttemptId attemptId, StoredObject object, double usableFraction) {
+        if (diskHealth != DiskStatus.Health.HEALTHY) {
+            throw new BobbinException(SpoolErrorCode.SPOOL_DISK_ERROR, id + " has a stalled disk");
+        }
         if (usedBytes + object.sizeBytes() > usableFraction * capacityBytes) {
             throw new BobbinException(SpoolErrorCode.SPOOL_FULL, id + " is full");
         }
@@ -158,7 +165,13 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
         if (failsWrites) {
             throw new BobbinException(SpoolErrorCode.SPOOL_DISK_ERROR, id + " cannot write");
         }
-        writeObject(attemptId, object, WRITABLE_FRACTION);
+        long queryBytes = catalog.sumQueryBytes(attemptId.taskId().queryId()) + object.sizeBytes();
+        writeObject(
+                attemptId,
+                object,
+                SpaceLimits.isSmall(queryBytes, capacityBytes)
+                        ? SpaceLimits.SMALL_QUERY_FRACTION
+                        : SpaceLimits.TASK_OUTPUT_FRACTION);
     }
 
     /** Queues a write behind the earlier ones, and returns the time until it ends. */
@@ -171,6 +184,7 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
 
     OptionalLong readObject(AttemptId attemptId) {
         return catalog.findSealed(attemptId).stream()
+                .filter(_ -> diskHealth != DiskStatus.Health.READS_STALLED)
                 .mapToLong(replica -> replica.object.content())
                 .findFirst();
     }

@@ -7,6 +7,7 @@ import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.spool.SavedObject;
+import dev.bobbin.spool.SpaceLimits;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.ArrayList;
@@ -360,7 +361,9 @@ class SpoolBookkeepingTest {
     void spaceOnOneNodeAloneIsNotFree() {
         options.spoolCapacityBytes = 100 * MEGABYTE;
         SimulatedCluster cluster = SimulatedCluster.start(options);
-        cluster.spoolNodes.subList(0, 2).forEach(node -> node.usedBytes = 95 * MEGABYTE);
+        cluster.spoolNodes
+                .subList(0, 2)
+                .forEach(node -> node.usedBytes = (long) (SpaceLimits.SMALL_QUERY_FRACTION * node.capacityBytes));
         cluster.events.runFor(1000);
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 2, 10));
         cluster.runUntilDone(client);

@@ -3,6 +3,8 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.session.Session;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,6 +187,72 @@ class SpoolCapacityTest {
                         .extracting(SpoolEndpoint::rack)
                         .containsExactlyInAnyOrder("rack0", "rack1"));
         assertThat(cluster.getLeaderStatus().spoolUsedBytes()).isEqualTo(40 * MEGABYTE);
+    }
+
+    @Test
+    void failoverOnNearlyFullDisksKeepsTheResultQuota() {
+        options.properties.remove("query.max-result-fraction");
+        options.spoolNodeCount = 2;
+        options.spoolCapacityBytes = 120 * MEGABYTE;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.runUntilDone(
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 21, List.of(), 10).withOutputBytes(MEGABYTE))));
+        // Other files take all but 10 MB of each disk.
+        cluster.spoolNodes.forEach(node -> node.capacityBytes = node.usedBytes + 10 * MEGABYTE);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10_000));
+        cluster.events.runFor(2000);
+        cluster.log.getLeader().crash(true);
+        cluster.runUntilDone(client);
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
+    void nodesThatRestartWithLessCapacityLowerTheResultQuota() {
+        options.properties.remove("query.max-result-fraction");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        for (SimulatedSpoolNode node : cluster.spoolNodes) {
+            node.crash(true);
+            node.capacityBytes /= 2;
+            node.start();
+        }
+        SimulatedClient client = cluster.submit(QuerySpec.of(createStage(0, 80, List.of(), 100)));
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).extracting(Failure::name).isEqualTo("EXCEEDED_SPOOL_LIMIT");
+    }
+
+    @Test
+    void queryThatCannotFitFailsEarlyAfterANodeIsRemovedAndTheLeaderChanges() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.spoolNodes.getFirst().crash(true);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(16 * 60_000);
+        SimulatedClient client = cluster.submit(QuerySpec.of(createStage(0, 1000, List.of(), 1000)));
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure.message()).startsWith("The spool is too small");
+    }
+
+    @Test
+    void stageOutputOfOneUserDelaysNoSmallQueryOfAnother() {
+        options.properties.remove("query.max-result-fraction");
+        options.spoolNodeCount = 3;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient large = cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 200, List.of(0), 100).withOutputBytes(MEGABYTE),
+                StageSpec.of(2, 1, List.of(1), 10)));
+        cluster.events.runUntil(
+                "a full spool",
+                60_000,
+                () -> large.isDone() || (large.status != null && "spool space".equals(large.status.waitReason())));
+        SimulatedClient small = cluster.submit(
+                QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withOutputBytes(2 * MEGABYTE)),
+                Session.of("other", null, null, 0));
+        assertThat(cluster.measureQueryMillis(small))
+                .as("the small query's milliseconds")
+                .isLessThan(5000);
+        assertThat(small.failure).isNull();
     }
 
     private static SimulatedClient startReadersOfLargeStage(SimulatedCluster cluster, int readerCount) {

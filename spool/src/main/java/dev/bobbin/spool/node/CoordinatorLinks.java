@@ -16,9 +16,11 @@ import java.util.concurrent.ConcurrentHashMap;
 final class CoordinatorLinks implements MessageHandler<SpoolControlMessage> {
     private final ReplicaCatalog<?> catalog;
     private final DiskSpace space;
+    private final DiskMonitor monitor;
     private final Set<Connection<SpoolControlMessage>> connections = ConcurrentHashMap.newKeySet();
 
-    CoordinatorLinks(ReplicaCatalog<?> catalog, DiskSpace space) {
+    CoordinatorLinks(ReplicaCatalog<?> catalog, DiskSpace space, DiskMonitor monitor) {
+        this.monitor = monitor;
         this.catalog = catalog;
         this.space = space;
     }
@@ -52,6 +54,6 @@ final class CoordinatorLinks implements MessageHandler<SpoolControlMessage> {
     }
 
     Heartbeat createHeartbeat() {
-        return catalog.createHeartbeat(space.getCapacityBytes(), space.getUsedBytes());
+        return catalog.createHeartbeat(space.getCapacityBytes(), space.getUsedBytes(), monitor.getHealth());
     }
 }

@@ -1,6 +1,7 @@
 package dev.bobbin.spool.node;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.spool.SpaceLimits;
 import dev.bobbin.spool.SpoolErrorCode;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -8,12 +9,16 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Counts the bytes in a node's files against its capacity. */
 final class DiskSpace {
-    /** The share of the capacity that task output can fill. The rest is for repair and compaction. */
-    private static final double TASK_OUTPUT_SHARE = 0.95;
-
     enum Purpose {
-        TASK_OUTPUT,
-        MAINTENANCE
+        TASK_OUTPUT(SpaceLimits.TASK_OUTPUT_FRACTION),
+        SMALL_QUERY_OUTPUT(SpaceLimits.SMALL_QUERY_FRACTION),
+        MAINTENANCE(1);
+
+        private final double usableFraction;
+
+        Purpose(double usableFraction) {
+            this.usableFraction = usableFraction;
+        }
     }
 
     private final FileStore fileStore;
@@ -32,7 +37,7 @@ final class DiskSpace {
     }
 
     void reserve(long sizeBytes, Purpose purpose) {
-        long limitBytes = purpose == Purpose.TASK_OUTPUT ? (long) (TASK_OUTPUT_SHARE * capacityBytes) : capacityBytes;
+        long limitBytes = (long) (purpose.usableFraction * capacityBytes);
         long previousBytes = usedBytes.getAndAdd(sizeBytes);
         if (sizeBytes > 0 && previousBytes + sizeBytes > limitBytes) {
             usedBytes.addAndGet(-sizeBytes);

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage.Command;
@@ -96,6 +97,9 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
     @GuardedBy("this")
     private int consecutiveDiskErrorCount;
 
+    @GuardedBy("this")
+    private long peakCapacityBytes;
+
     public ReplicaCatalog(SpoolEndpoint endpoint, LogPosition savedPosition, Environment environment) {
         this.position = savedPosition;
         this.endpoint = endpoint;
@@ -168,6 +172,11 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
         return findSealed(attemptId).or(() -> Optional.ofNullable(openReplicas.get(attemptId)));
     }
 
+    /** Returns the size of the query's open and sealed replicas. */
+    public synchronized long sumQueryBytes(QueryId queryId) {
+        return openReplicas.sumBytes(queryId) + sealedReplicas.sumBytes(queryId);
+    }
+
     public synchronized int getSealedCount() {
         return sealedReplicas.size();
     }
@@ -199,8 +208,10 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
         return position;
     }
 
-    public synchronized Heartbeat createHeartbeat(long capacityBytes, long usedBytes) {
-        return new Heartbeat(endpoint, position, capacityBytes, usedBytes, openReplicas.size(), isDraining());
+    public synchronized Heartbeat createHeartbeat(long capacityBytes, long usedBytes, DiskStatus.Health health) {
+        peakCapacityBytes = Math.max(peakCapacityBytes, capacityBytes);
+        DiskStatus disk = new DiskStatus(capacityBytes, peakCapacityBytes, usedBytes, health);
+        return new Heartbeat(endpoint, position, disk, openReplicas.size(), isDraining());
     }
 
     /** Returns the error for a write whose replica is no longer in the catalog. */

@@ -65,6 +65,12 @@ final class ReplicaTable<R extends ReplicaCatalog.Replica> {
         return List.copyOf(getReplicas(queryId).keySet());
     }
 
+    long sumBytes(QueryId queryId) {
+        return getReplicas(queryId).values().stream()
+                .mapToLong(ReplicaCatalog.Replica::getSizeBytes)
+                .sum();
+    }
+
     private Map<AttemptId, R> getReplicas(QueryId queryId) {
         return replicasByQuery.getOrDefault(queryId, Map.of());
     }

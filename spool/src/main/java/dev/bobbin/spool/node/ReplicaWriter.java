@@ -3,6 +3,7 @@ package dev.bobbin.spool.node;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.rpc.RpcErrorCode;
+import dev.bobbin.spool.SpaceLimits;
 import dev.bobbin.spool.format.IndexSummary;
 import dev.bobbin.spool.format.ObjectHeader;
 import java.io.IOException;
@@ -16,6 +17,9 @@ final class ReplicaWriter {
 
     /** A write waits for a running sync after this many further bytes, so that its seal takes a short and predictable time. */
     private static final long MAX_UNSYNCED_BYTES = 32 << 20;
+
+    /** Below this fraction of the capacity no write is refused, so the size of its query need not be summed. */
+    private static final double NEARLY_FULL_FRACTION = 0.9;
 
     private final ObjectStore store;
     private final StoredReplica replica;
@@ -52,7 +56,7 @@ final class ReplicaWriter {
         }
         checkOffset(offset);
         try (Extent extent = acquireOwnSegment()) {
-            extent.segment().write(extent.toPosition(offset), data, purpose);
+            extent.segment().write(extent.toPosition(offset), data, selectPurpose(data.remaining()));
             replica.setSizeBytes(offset + data.remaining());
             unsyncedBytes += data.remaining();
             if (unsyncedBytes >= (lastSync.isDone() ? SYNC_INTERVAL_BYTES : MAX_UNSYNCED_BYTES)) {
@@ -82,16 +86,17 @@ final class ReplicaWriter {
         }
         IndexSummary indexSummary =
                 new IndexSummary(header, tail.slice(tail.limit() - header.getIndexBytes(), header.getIndexBytes()));
+        DiskSpace.Purpose tailPurpose = selectPurpose(tail.remaining());
         replica.setHeader(header);
         if (!hasSegment && tail.remaining() <= SharedSegments.MAX_OBJECT_BYTES) {
-            try (Extent extent = store.getSharedSegments().store(header, tail, purpose)) {
+            try (Extent extent = store.getSharedSegments().store(header, tail, tailPurpose)) {
                 verifyIfCopied(header, extent);
                 replica.moveTo(extent);
             }
         } else {
             try (Extent extent = acquireOwnSegment()) {
-                extent.segment().write(extent.toPosition(offset), tail, purpose);
-                extent.segment().write(extent.position(), header.encode(), purpose);
+                extent.segment().write(extent.toPosition(offset), tail, tailPurpose);
+                extent.segment().write(extent.position(), header.encode(), tailPurpose);
                 extent.segment().closeDirectChannel();
 
                 verifyIfCopied(header, extent);
@@ -111,6 +116,19 @@ final class ReplicaWriter {
     /** Discards the replica unless it is sealed. Later calls of the other methods fail. */
     void abort() {
         store.getCatalog().abort(replica);
+    }
+
+    private DiskSpace.Purpose selectPurpose(long writeBytes) {
+        DiskSpace space = store.getDirectory().getSpace();
+        if (purpose != DiskSpace.Purpose.TASK_OUTPUT
+                || space.getUsedBytes() + writeBytes < NEARLY_FULL_FRACTION * space.getCapacityBytes()) {
+            return purpose;
+        }
+        long queryBytes =
+                store.getCatalog().sumQueryBytes(replica.getAttemptId().taskId().queryId());
+        return SpaceLimits.isSmall(queryBytes + writeBytes, space.getCapacityBytes())
+                ? DiskSpace.Purpose.SMALL_QUERY_OUTPUT
+                : purpose;
     }
 
     private void verifyIfCopied(ObjectHeader header, Extent extent) throws IOException {

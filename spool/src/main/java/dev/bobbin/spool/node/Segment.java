@@ -28,6 +28,7 @@ final class Segment extends AbstractReferenceCounted {
     private final ReadAdvice advice;
     private final ReadAhead readAhead;
     private final DiskSpace space;
+    private final DiskMonitor monitor;
     private final Consumer<Segment> deleter;
     private final Set<StoredReplica> replicas = ConcurrentHashMap.newKeySet();
     private final Object syncLock = new Object();
@@ -44,13 +45,14 @@ final class Segment extends AbstractReferenceCounted {
     private boolean syncFailed;
 
     /** Opens the file, and creates it if it is missing. */
-    Segment(Path path, DiskSpace space, Consumer<Segment> deleter) throws IOException {
+    Segment(Path path, DiskSpace space, DiskMonitor monitor, Consumer<Segment> deleter) throws IOException {
         RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
         this.path = path;
         this.channel = file.getChannel();
         this.advice = new ReadAdvice(file.getFD());
         this.readAhead = new ReadAhead(advice::prefetch);
         this.space = space;
+        this.monitor = monitor;
         this.deleter = deleter;
         this.sizeBytes = file.length();
         space.addUsedBytes(sizeBytes);
@@ -61,7 +63,12 @@ final class Segment extends AbstractReferenceCounted {
         long end = position + data.remaining();
         space.reserve(Math.max(0, end - sizeBytes), purpose);
         sizeBytes = Math.max(sizeBytes, end);
-        ByteBuffer remaining = data.slice();
+        monitor.runOperation(DiskMonitor.Kind.WRITE, () -> writeFully(position, data.slice()));
+        lastWriteNanos = System.nanoTime();
+        writeCount++;
+    }
+
+    private void writeFully(long position, ByteBuffer remaining) throws IOException {
         FileChannel direct = directChannel;
         if (direct != null
                 && position % DirectWrites.BLOCK_BYTES == 0
@@ -70,10 +77,8 @@ final class Segment extends AbstractReferenceCounted {
             remaining.position(direct.write(remaining.alignedSlice(DirectWrites.BLOCK_BYTES), position));
         }
         while (remaining.hasRemaining()) {
-            channel.write(remaining, end - remaining.remaining());
+            channel.write(remaining, position + remaining.position());
         }
-        lastWriteNanos = System.nanoTime();
-        writeCount++;
     }
 
     /** Makes later aligned writes bypass the page cache. */
@@ -100,24 +105,26 @@ final class Segment extends AbstractReferenceCounted {
             }
             long coveredCount = writeCount;
             syncFailed = true;
-            channel.force(false);
+            syncExistingContent();
             syncFailed = false;
             syncedWriteCount = coveredCount;
         }
     }
 
     void syncExistingContent() throws IOException {
-        channel.force(false);
+        monitor.runOperation(DiskMonitor.Kind.SYNC, () -> channel.force(false));
     }
 
     /** Fills the buffer. */
     void read(long position, ByteBuffer target) throws IOException {
         long end = position + target.remaining();
-        while (target.hasRemaining()) {
-            if (channel.read(target, end - target.remaining()) < 0) {
-                throw createTruncationException(end);
+        monitor.runOperation(DiskMonitor.Kind.READ, () -> {
+            while (target.hasRemaining()) {
+                if (channel.read(target, end - target.remaining()) < 0) {
+                    throw createTruncationException(end);
+                }
             }
-        }
+        });
     }
 
     /** Starts to read the bytes into the page cache. */

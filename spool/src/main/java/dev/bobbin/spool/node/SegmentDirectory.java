@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Ticker;
 import com.google.common.io.MoreFiles;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
@@ -54,6 +55,7 @@ final class SegmentDirectory implements Closeable {
     private final FileChannel lockChannel;
     private final FileChannel directoryChannel;
     private final DiskSpace space;
+    private final DiskMonitor monitor;
     private final boolean supportsDirectWrites;
 
     private final Executor deleteExecutor;
@@ -69,6 +71,7 @@ final class SegmentDirectory implements Closeable {
                 Files.getFileStore(directory),
                 configuration.find(SpoolConfig.CAPACITY).orElse(Long.MAX_VALUE));
 
+        this.monitor = new DiskMonitor(Ticker.systemTicker(), configuration.get(SpoolConfig.DISK_STALL_TIMEOUT));
         this.lockChannel = lockDirectory(directory);
         this.directoryChannel = FileChannel.open(directory, READ);
         this.supportsDirectWrites = DirectWrites.areSupported(directory);
@@ -123,16 +126,21 @@ final class SegmentDirectory implements Closeable {
 
     /** Durably renames a synced segment from {@link Kind#OPEN} to {@link Kind#OBJECT}. */
     void publish(Segment segment) throws IOException {
-        segment.setPath(renameSegment(segment.getPath(), Kind.OBJECT));
+        monitor.runOperation(
+                DiskMonitor.Kind.WRITE, () -> segment.setPath(renameSegment(segment.getPath(), Kind.OBJECT)));
         sync();
     }
 
     void sync() throws IOException {
-        directoryChannel.force(true);
+        monitor.runOperation(DiskMonitor.Kind.SYNC, () -> directoryChannel.force(true));
     }
 
     List<Segment> getSegments(Kind kind) {
         return segments.stream().filter(kind::matches).toList();
+    }
+
+    DiskMonitor getMonitor() {
+        return monitor;
     }
 
     DiskSpace getSpace() {
@@ -156,7 +164,8 @@ final class SegmentDirectory implements Closeable {
     }
 
     private Segment openSegment(Path path) throws IOException {
-        Segment segment = new Segment(path, space, unused -> deleteExecutor.execute(() -> deleteSegment(unused)));
+        Segment segment =
+                new Segment(path, space, monitor, unused -> deleteExecutor.execute(() -> deleteSegment(unused)));
         segments.add(segment);
         return segment;
     }

@@ -17,7 +17,13 @@ public final class SpoolConfig {
     public static final ConfigKey<Duration> COMPACTION_DELAY = ConfigKey.ofDuration(
             "spool.compaction-delay", "10s", "Time without a write after which a mostly deleted segment is compacted.");
 
-    public static final List<ConfigKey<?>> KEYS = List.of(CAPACITY, REPAIR_RATE, SCRUB_RATE, COMPACTION_DELAY);
+    public static final ConfigKey<Duration> DISK_STALL_TIMEOUT = ConfigKey.ofDuration(
+            "spool.disk-stall-timeout",
+            "20s",
+            "Time without a completed read, write or sync after which a busy disk counts as stalled.");
+
+    public static final List<ConfigKey<?>> KEYS =
+            List.of(CAPACITY, REPAIR_RATE, SCRUB_RATE, COMPACTION_DELAY, DISK_STALL_TIMEOUT);
 
     private SpoolConfig() {}
 }

@@ -106,7 +106,7 @@ public final class SpoolNode implements AutoCloseable {
                 new SpoolConnections(dataTransport, SpoolDataMessage.READ_PROTOCOL),
                 configuration.get(SpoolConfig.REPAIR_RATE));
         scrubber = new ReplicaScrubber(store, configuration.get(SpoolConfig.SCRUB_RATE));
-        coordinators = new CoordinatorLinks(store.getCatalog(), directory.getSpace());
+        coordinators = new CoordinatorLinks(store.getCatalog(), directory.getSpace(), directory.getMonitor());
         store.recover();
         ReadHandler readHandler = new ReadHandler(store, readExecutor);
         services.addAll(List.of(

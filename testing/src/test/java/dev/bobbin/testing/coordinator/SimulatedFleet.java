@@ -11,6 +11,7 @@ import dev.bobbin.rpc.Connection;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.ReconnectingClient;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
@@ -112,8 +113,8 @@ final class SimulatedFleet implements AutoCloseable {
                 }
             }));
         }
-        SpoolControlMessage heartbeat =
-                new SpoolControlMessage.Heartbeat(endpoint, LogPosition.INITIAL, SPOOL_CAPACITY_BYTES, 0, 0, false);
+        SpoolControlMessage heartbeat = new SpoolControlMessage.Heartbeat(
+                endpoint, LogPosition.INITIAL, DiskStatus.ofEmptyDisk(SPOOL_CAPACITY_BYTES), 0, false);
         var _ = transport
                 .getScheduler()
                 .scheduleWithFixedDelay(

@@ -11,6 +11,7 @@ import dev.bobbin.coordinator.state.Admission;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
+import dev.bobbin.spool.SpaceLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -23,14 +24,6 @@ import java.util.function.ToLongFunction;
 public final class SpoolCapacity {
     /** The time that spool nodes get to compact their segments and report the space of deleted objects. */
     static final long MAX_DELETION_MILLIS = 15_000;
-
-    /**
-     * A query that reserves at most this size, or this fraction of the capacity, ignores the reservations of others, so that
-     * it never waits for them.
-     */
-    private static final long SMALL_RESERVATION_BYTES = 16L << 20;
-
-    private static final double SMALL_RESERVATION_FRACTION = 0.01;
 
     /** The fraction of the capacity that repair leaves free for errors of the projected sizes. */
     private static final double REPAIR_MARGIN_FRACTION = 0.03;
@@ -52,12 +45,10 @@ public final class SpoolCapacity {
                 .sum();
     }
 
-    /** Includes the nodes that are absent or draining. It is empty until every node has reported to this leader. */
+    /** Includes the nodes that are briefly absent or draining. It is empty until each has reported to this leader. */
     OptionalLong findInstalledBytes() {
-        return nodes.getAll().stream().allMatch(node -> node.getCapacityBytes() > 0)
-                ? OptionalLong.of(nodes.getAll().stream()
-                        .mapToLong(RemoteSpoolNode::getCapacityBytes)
-                        .sum())
+        return nodes.listInstalled().stream().allMatch(node -> node.getPeakCapacityBytes() > 0)
+                ? OptionalLong.of(estimateInstalledBytes())
                 : OptionalLong.empty();
     }
 
@@ -66,8 +57,9 @@ public final class SpoolCapacity {
      * unlimited.
      */
     long estimateInstalledBytes() {
-        return (long) (Math.max(1, nodes.getAll().size())
-                * nodes.getAll().stream()
+        List<RemoteSpoolNode> installed = nodes.listInstalled();
+        return (long) (Math.max(1, installed.size())
+                * installed.stream()
                         .mapToLong(RemoteSpoolNode::getPeakCapacityBytes)
                         .filter(sizeBytes -> sizeBytes > 0)
                         .average()
@@ -87,9 +79,9 @@ public final class SpoolCapacity {
                 - (long) (REPAIR_MARGIN_FRACTION * getCapacityBytes());
     }
 
+    /** A small query ignores the reservations of others, and has space of its own, so that it never waits for them. */
     boolean isSmall(long reservationBytes) {
-        return reservationBytes <= SMALL_RESERVATION_BYTES
-                || reservationBytes <= SMALL_RESERVATION_FRACTION * getCapacityBytes();
+        return SpaceLimits.isSmall(reservationBytes, getCapacityBytes());
     }
 
     /** Returns the size of the saved output that the query still needs. */
@@ -102,8 +94,12 @@ public final class SpoolCapacity {
      * second replicas.
      */
     long getFreeBytes() {
+        return getFreeBytes(SpaceLimits.TASK_OUTPUT_FRACTION);
+    }
+
+    private long getFreeBytes(double usableFraction) {
         LongSummaryStatistics freeBytes = nodes.getWritable().stream()
-                .mapToLong(RemoteSpoolNode::getWritableBytes)
+                .mapToLong(node -> node.getWritableBytes(usableFraction))
                 .summaryStatistics();
         return freeBytes.getCount() == 0
                 ? 0
@@ -134,8 +130,10 @@ public final class SpoolCapacity {
                         || queries.getRunning().stream().allMatch(run -> isSmall(estimatePeakBytes(run)))
                 ? minBytes
                 : estimatedBytes;
-        long availableBytes =
-                getFreeBytes() + getConsumedBytes() - (isSmall(estimatedBytes) ? 0 : getOutstandingBytes());
+        long availableBytes = getConsumedBytes()
+                + (isSmall(estimatedBytes)
+                        ? getFreeBytes(SpaceLimits.SMALL_QUERY_FRACTION)
+                        : getFreeBytes() - getOutstandingBytes());
         return availableBytes >= neededBytes
                 ? Optional.empty()
                 : Optional.of(new SpaceDeficit(

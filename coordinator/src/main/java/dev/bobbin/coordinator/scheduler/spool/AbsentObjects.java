@@ -1,26 +1,26 @@
 package dev.bobbin.coordinator.scheduler.spool;
 
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
-import dev.bobbin.coordinator.state.LogRecord.ReplicasRemoved;
 import dev.bobbin.coordinator.state.LogRecord.WinnerAbsent;
 import dev.bobbin.coordinator.state.LogRecord.WinnerRestored;
 import dev.bobbin.coordinator.state.Task;
 import dev.bobbin.spool.SavedObject;
-import dev.bobbin.spool.SpoolEndpoint;
 
-/** Starts the recomputation of needed objects whose nodes are all unreachable, and restores those whose node returns first. */
+/** Starts the recomputation of needed objects without a readable replica, and restores those whose node returns first. */
 final class AbsentObjects {
     /** The time that a node gets to reconnect and list its replicas, after its connection was reset. */
     private static final long RECONNECTION_MILLIS = 1000;
 
     private final LeaderContext context;
     private final SpoolNodes nodes;
+    private final ReadFailures readFailures;
     private final Runnable onAbsent;
 
     /** @param onAbsent runs when the log has marked an object as absent, whose node may have returned meanwhile */
-    AbsentObjects(LeaderContext context, SpoolNodes nodes, Runnable onAbsent) {
+    AbsentObjects(LeaderContext context, SpoolNodes nodes, ReadFailures readFailures, Runnable onAbsent) {
         this.context = context;
         this.nodes = nodes;
+        this.readFailures = readFailures;
         this.onAbsent = onAbsent;
     }
 
@@ -31,34 +31,32 @@ final class AbsentObjects {
         if (absent != null) {
             // A node is reachable only after its inventory, which has removed the replicas that it no longer holds.
             absent.replicas().stream()
-                    .filter(replica -> nodes.getNode(replica).isReachable())
+                    .filter(replica ->
+                            nodes.getNode(replica).isReadable() && !readFailures.isUnreadable(absent.attemptId()))
                     .forEach(replica ->
                             context.getLog().append(new WinnerRestored(absent.attemptId(), replica.nodeId())));
         } else if (winner != null && shouldRecompute(task, winner)) {
-            context.getLog()
-                    .append(
-                            task.canSurviveLoss()
-                                    ? new WinnerAbsent(winner.attemptId())
-                                    : new ReplicasRemoved(
-                                            winner.attemptId(),
-                                            winner.replicas().stream()
-                                                    .map(SpoolEndpoint::nodeId)
-                                                    .toList()),
-                            onAbsent);
+            context.getLog().append(new WinnerAbsent(winner.attemptId()), onAbsent);
         }
     }
 
     /**
-     * Waits for {@code scheduler.object-loss-timeout} if another loss would fail the query. Without two writable nodes nothing
-     * can be recomputed.
+     * After a failed recomputation, the nodes get half of {@code query.unavailable-timeout} to return, so that the query fails with
+     * the recomputation's error before its readers time out. Without two writable nodes nothing can be recomputed.
      */
     private boolean shouldRecompute(Task task, SavedObject winner) {
-        long minAbsenceMillis = task.canSurviveLoss()
-                ? RECONNECTION_MILLIS
-                : context.getSettings().objectLossTimeoutMillis();
+        long minAbsenceMillis =
+                task.recomputationFailed() ? context.getSettings().unavailableTimeoutMillis() / 2 : RECONNECTION_MILLIS;
         return nodes.canWrite()
-                && winner.replicas().stream()
-                        .map(nodes::getNode)
-                        .allMatch(node -> nodes.isAbsentFor(node, minAbsenceMillis) && !nodes.isAwaited(node));
+                && (readFailures.isUnreadable(winner.attemptId())
+                        || winner.replicas().stream()
+                                .map(nodes::getNode)
+                                .allMatch(node -> isAbsent(node, minAbsenceMillis)));
+    }
+
+    private boolean isAbsent(RemoteSpoolNode node, long minAbsenceMillis) {
+        return node.isReachable()
+                ? !node.isReadable()
+                : nodes.isAbsentFor(node, minAbsenceMillis) && !nodes.isAwaited(node);
     }
 }

@@ -4,6 +4,8 @@ import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.term.StateMachine;
 import dev.bobbin.core.id.AttemptId;
+import dev.bobbin.spool.DiskStatus;
+import dev.bobbin.spool.SpaceLimits;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.LinkedHashSet;
@@ -42,9 +44,6 @@ public final class RemoteSpoolNode {
     /** The fraction of {@code capacityBytes} that is still writable at the high watermark. */
     private static final double HIGH_WATERMARK_FREE_FRACTION = 0.25;
 
-    /** The fraction of {@code capacityBytes} that is reserved for repair. */
-    private static final double HEADROOM_FRACTION = 0.05;
-
     private final Set<AttemptId> objectsToDelete = new LinkedHashSet<>();
     private SpoolEndpoint endpoint;
     private @Nullable Peer<SpoolControlMessage> peer;
@@ -55,9 +54,7 @@ public final class RemoteSpoolNode {
     private OptionalLong inventorySequence = OptionalLong.empty();
     private long lastInventoryMillis;
     private long nextInventoryMillis;
-    private long capacityBytes;
-    private long peakCapacityBytes;
-    private long usedBytes;
+    private DiskStatus disk = DiskStatus.ofEmptyDisk(0);
     private int openWriteCount;
     private boolean reportsDraining;
     private WriteBarrier writeBarrier = WriteBarrier.OPEN;
@@ -81,22 +78,36 @@ public final class RemoteSpoolNode {
         return reachable;
     }
 
-    /** Returns the largest capacity that the node has reported to this leader. Other files on its disk lower the present one. */
+    /** Returns whether the node is reachable and its disk completes reads. */
+    boolean isReadable() {
+        return reachable && disk.health() != DiskStatus.Health.READS_STALLED;
+    }
+
+    boolean isDiskStalled() {
+        return disk.health() != DiskStatus.Health.HEALTHY;
+    }
+
+    /** Returns the largest capacity since the node's start, or 0 before its first heartbeat. Other files on its disk lower the present one. */
     public long getPeakCapacityBytes() {
-        return peakCapacityBytes;
+        return disk.peakCapacityBytes();
     }
 
     public long getCapacityBytes() {
-        return capacityBytes;
+        return disk.capacityBytes();
     }
 
     public long getUsedBytes() {
-        return usedBytes;
+        return disk.usedBytes();
     }
 
     /** Returns the space that task output may still take. */
     public long getWritableBytes() {
-        return Math.max(0, getFreeBytes() - (long) (HEADROOM_FRACTION * capacityBytes));
+        return getWritableBytes(SpaceLimits.TASK_OUTPUT_FRACTION);
+    }
+
+    /** @param usableFraction one of the {@link SpaceLimits} */
+    public long getWritableBytes(double usableFraction) {
+        return Math.max(0, (long) (usableFraction * getCapacityBytes()) - getUsedBytes());
     }
 
     @Override
@@ -105,12 +116,12 @@ public final class RemoteSpoolNode {
     }
 
     long getFreeBytes() {
-        return Math.max(0, capacityBytes - usedBytes);
+        return Math.max(0, getCapacityBytes() - getUsedBytes());
     }
 
     /** Returns 1 below the high watermark, and falls linearly to 0, at which the node refuses task output. */
     double getSpaceFraction() {
-        return Math.min(1, getWritableBytes() / (HIGH_WATERMARK_FREE_FRACTION * Math.max(1, capacityBytes)));
+        return Math.min(1, getWritableBytes() / (HIGH_WATERMARK_FREE_FRACTION * Math.max(1, getCapacityBytes())));
     }
 
     boolean isBelowHighWatermark() {
@@ -139,9 +150,7 @@ public final class RemoteSpoolNode {
 
     void recordHeartbeat(SpoolControlMessage.Heartbeat heartbeat, long nowMillis) {
         lastHeartbeatMillis = nowMillis;
-        capacityBytes = heartbeat.capacityBytes();
-        peakCapacityBytes = Math.max(peakCapacityBytes, capacityBytes);
-        usedBytes = heartbeat.usedBytes();
+        disk = heartbeat.disk();
         openWriteCount = heartbeat.openWriteCount();
         reportsDraining = heartbeat.draining();
         if (!reportsDraining || openWriteCount > 0) {

@@ -1,7 +1,5 @@
 package dev.bobbin.coordinator.scheduler.spool;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogRecord.ReplicaAdded;
@@ -13,6 +11,7 @@ import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage.CopyObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * objects without a reachable replica to {@link AbsentObjects}.
  */
 final class ReplicaRepairer {
-    /** Bounds the queue of a target, which itself limits its rate to {@code spool.repair-rate}. */
-    private static final int MAX_REPAIRS_PER_NODE = 16;
 
     /** Objects up to this size are repaired whatever the budget, so that a large query does not endanger small ones. */
     private static final long UNBUDGETED_OBJECT_BYTES = 64 << 10;
@@ -47,7 +45,7 @@ final class ReplicaRepairer {
     private final Map<AttemptId, RemoteSpoolNode> repairTargets = new LinkedHashMap<>();
 
     private final Set<AttemptId> finishedRepairs = new HashSet<>();
-    private final Multiset<RemoteSpoolNode> activeRepairCounts = HashMultiset.create();
+    private final RepairTargets targets;
 
     /** The draining nodes on which the last scan found no needed replica. */
     private final Set<RemoteSpoolNode> emptiedNodes = new HashSet<>();
@@ -60,12 +58,17 @@ final class ReplicaRepairer {
     private long remainingBudgetBytes;
 
     ReplicaRepairer(
-            LeaderContext context, SpoolNodes nodes, ReplicaPlacement placement, RepairDelayPolicy delayPolicy) {
+            LeaderContext context,
+            SpoolNodes nodes,
+            ReplicaPlacement placement,
+            ReadFailures readFailures,
+            RepairDelayPolicy delayPolicy) {
         this.context = context;
         this.nodes = nodes;
         this.placement = placement;
         this.delayPolicy = delayPolicy;
-        this.absentObjects = new AbsentObjects(context, nodes, this::requestScan);
+        this.targets = new RepairTargets(context);
+        this.absentObjects = new AbsentObjects(context, nodes, readFailures, this::requestScan);
         this.lastScanMillis = context.getMillis() - MIN_SCAN_INTERVAL_MILLIS;
     }
 
@@ -118,6 +121,7 @@ final class ReplicaRepairer {
         lastScanMillis = context.getMillis();
         scanNeeded = false;
         objectsToRepair.clear();
+        abandonStalledRepairs();
         remainingBudgetBytes = budgetBytes.getAsLong()
                 - repairTargets.keySet().stream()
                         .flatMap(objectId -> context.getState().findWinner(objectId).stream())
@@ -140,7 +144,7 @@ final class ReplicaRepairer {
         if (!isRepairing(objectId, target) || finishedRepairs.contains(objectId)) {
             return;
         }
-        activeRepairCounts.remove(target);
+        targets.removeCopy(target, objectId);
         Optional<SavedObject> winner = context.getState().findWinner(objectId);
         if (copied && winner.isPresent()) {
             finishedRepairs.add(objectId);
@@ -151,17 +155,16 @@ final class ReplicaRepairer {
             });
         } else {
             repairTargets.remove(objectId);
+            if (winner.isPresent()) {
+                targets.recordFailure(target);
+            }
         }
         startRepairs();
     }
 
-    /** Abandons the unfinished repairs of nodes that have become unreachable, so that the next scan starts them again. */
-    void abandonUnreachableRepairs() {
-        repairTargets.entrySet().removeIf(repair -> {
-            boolean abandoned = !repair.getValue().isReachable() && !finishedRepairs.contains(repair.getKey());
-            activeRepairCounts.remove(repair.getValue(), abandoned ? 1 : 0);
-            return abandoned;
-        });
+    /** Abandons the repairs that their targets are not expected to finish, so that the next scan starts them again. */
+    void abandonStalledRepairs() {
+        targets.removeStalledCopies().forEach(repairTargets::remove);
     }
 
     private static Stream<SavedObject> streamNeededObjects(Query query) {
@@ -239,7 +242,7 @@ final class ReplicaRepairer {
                     .findWinner(objectsToRepair.element())
                     .filter(object -> needsRepair(object, context.getSettings().repairDelayMillis()));
             Optional<RemoteSpoolNode> target = winner.flatMap(this::selectTarget);
-            if (target.isPresent() && activeRepairCounts.count(target.get()) >= MAX_REPAIRS_PER_NODE) {
+            if (target.isPresent() && targets.isFull(target.get())) {
                 return;
             }
             objectsToRepair.remove();
@@ -248,11 +251,14 @@ final class ReplicaRepairer {
     }
 
     private Optional<RemoteSpoolNode> selectTarget(SavedObject winner) {
-        return placement.selectRepairTarget(
-                getKeptReplicas(winner, context.getSettings().repairDelayMillis()),
-                node -> node.getFreeBytes() > winner.sizeBytes()
-                        && !winner.replicas().contains(node.getEndpoint())
-                        && (isUnderReplicated(winner) || canSeparateRacks(node, winner)));
+        List<SpoolEndpoint> keptReplicas =
+                getKeptReplicas(winner, context.getSettings().repairDelayMillis());
+        Predicate<RemoteSpoolNode> acceptable = node -> node.getFreeBytes() > winner.sizeBytes()
+                && !winner.replicas().contains(node.getEndpoint())
+                && (isUnderReplicated(winner) || canSeparateRacks(node, winner));
+        return placement
+                .selectRepairTarget(keptReplicas, acceptable.and(node -> !targets.isAvoided(node)))
+                .or(() -> placement.selectRepairTarget(keptReplicas, acceptable));
     }
 
     private boolean canSeparateRacks(RemoteSpoolNode target, SavedObject winner) {
@@ -264,9 +270,10 @@ final class ReplicaRepairer {
     private void startRepair(SavedObject winner, RemoteSpoolNode target) {
         List<SpoolEndpoint> sources = winner.replicas().stream()
                 .filter(replica -> nodes.getNode(replica).isReachable())
+                .sorted(Comparator.comparing(replica -> nodes.getNode(replica).isDiskStalled()))
                 .toList();
         repairTargets.put(winner.attemptId(), target);
-        activeRepairCounts.add(target);
+        targets.addCopy(target, winner);
         // A deletion of an earlier surplus replica must not follow the copy.
         target.cancelDeletion(winner.attemptId());
         target.send(new CopyObject(context.getTerm(), winner.withReplicas(sources)));

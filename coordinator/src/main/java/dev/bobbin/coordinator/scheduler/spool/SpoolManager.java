@@ -41,6 +41,7 @@ public final class SpoolManager {
     private final LeaderContext context;
     private final ClusterState state;
     private final SpoolNodes nodes;
+    private final ReadFailures readFailures;
     private final ReplicaRepairer repairer;
     private final ReplicaPlacement placement;
     private final LogLossDetector logLossDetector;
@@ -50,10 +51,12 @@ public final class SpoolManager {
         this.state = context.getState();
         this.nodes = new SpoolNodes(context);
         this.placement = new ReplicaPlacement(context, nodes);
+        this.readFailures = new ReadFailures(context);
         this.repairer = new ReplicaRepairer(
                 context,
                 nodes,
                 placement,
+                readFailures,
                 new RepairDelayPolicy(context.getSettings().repairDelayMillis(), queries, nodes));
         this.logLossDetector = new LogLossDetector(context, queries, nodes);
     }
@@ -78,6 +81,9 @@ public final class SpoolManager {
     public NodeState getNodeState(RemoteSpoolNode node) {
         if (!node.isReachable()) {
             return node.isConnected() ? NodeState.SUSPECTED : NodeState.DEAD;
+        }
+        if (node.isDiskStalled()) {
+            return NodeState.SUSPECTED;
         }
         if (nodes.isDraining(node)) {
             return repairer.isEmptied(node) && node.hasPassedWriteBarrier() ? NodeState.DRAINED : NodeState.DRAINING;
@@ -142,6 +148,22 @@ public final class SpoolManager {
                 .forEach(replica -> nodes.find(replica.nodeId()).ifPresent(RemoteSpoolNode::scheduleEarlyInventory));
     }
 
+    /**
+     * Returns whether the failure has shown that the object is unreadable although it has a healthy node, so that it is recomputed.
+     *
+     * @param startMillis when the reader last made progress
+     */
+    public boolean recordReadFailure(AttemptId objectId, String workerId, long startMillis) {
+        readFailures.recordFailure(objectId, workerId, startMillis);
+        repairer.requestScan();
+        return readFailures.isUnreadable(objectId);
+    }
+
+    /** Called when a worker cannot write either, which suggests that the query's failed reads were not caused by their objects' nodes. */
+    public void forgetReadFailures(QueryId queryId) {
+        readFailures.removeQuery(queryId);
+    }
+
     public void onCommitApplied(SavedObject output) {
         if (repairer.shouldSeparateRacks(output)) {
             repairer.requestScan();
@@ -173,6 +195,7 @@ public final class SpoolManager {
 
     /** Deletes the objects of a query that has ended or expired, except the result of one that has not expired. */
     public void endQuery(QueryId queryId) {
+        readFailures.removeQuery(queryId);
         EndQuery command = createEndQuery(queryId);
         nodes.getAll().forEach(node -> node.send(command));
     }
@@ -197,7 +220,15 @@ public final class SpoolManager {
             connectNode(node, peer, heartbeat.endpoint());
         }
         boolean healthMayChange = !node.isReachable() || node.reportsDraining() != heartbeat.draining();
+        boolean wasDiskStalled = node.isDiskStalled();
         node.recordHeartbeat(heartbeat, context.getMillis());
+        if (node.isDiskStalled() != wasDiskStalled) {
+            LOG.warn(
+                    "The disk of spool node {} is now {}",
+                    node.getId(),
+                    heartbeat.disk().health());
+            healthMayChange = true;
+        }
         if (healthMayChange) {
             refreshHealth();
         }
@@ -219,7 +250,7 @@ public final class SpoolManager {
 
     private void refreshHealth() {
         if (nodes.refreshHealth()) {
-            repairer.abandonUnreachableRepairs();
+            repairer.abandonStalledRepairs();
             repairer.requestScan();
             context.requestPass();
         }

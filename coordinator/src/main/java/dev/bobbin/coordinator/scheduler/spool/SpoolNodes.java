@@ -19,6 +19,9 @@ public final class SpoolNodes {
     /** Writers skip a node for 5 s after a failed write, so no failure is counted within this time of its return. */
     private static final long WRITER_BACKOFF_MILLIS = 10_000;
 
+    /** A node that has been unreachable for this long no longer counts toward the size of the spool. */
+    private static final long REMOVAL_TIMEOUT_MILLIS = 15 * 60_000;
+
     private final LeaderContext context;
     private final Quarantine quarantine;
     private final MajorityOutage outage;
@@ -34,6 +37,13 @@ public final class SpoolNodes {
 
     public Collection<RemoteSpoolNode> getAll() {
         return nodes.values();
+    }
+
+    /** Returns the nodes that are reachable or are expected to return. */
+    public List<RemoteSpoolNode> listInstalled() {
+        return nodes.values().stream()
+                .filter(node -> !isAbsentFor(node, REMOVAL_TIMEOUT_MILLIS) || isAwaited(node))
+                .toList();
     }
 
     public List<RemoteSpoolNode> getWritable() {
@@ -61,12 +71,26 @@ public final class SpoolNodes {
         return nodes.values().stream().filter(node -> node.hasPeer(peer)).findFirst();
     }
 
-    public boolean hasReachableReplica(SavedObject winner) {
+    boolean hasReachableReplica(SavedObject winner) {
         return winner.replicas().stream().anyMatch(replica -> getNode(replica).isReachable());
     }
 
+    public boolean hasReadableReplica(SavedObject winner) {
+        return winner.replicas().stream().anyMatch(replica -> getNode(replica).isReadable());
+    }
+
+    /** Returns whether each node of the object has been unreadable at some time since {@code startMillis}. */
+    public boolean hasHadOutage(SavedObject winner, long startMillis) {
+        return winner.replicas().stream()
+                .map(this::getNode)
+                .allMatch(node -> !node.isReadable() || node.getReachabilityChangeMillis() >= startMillis);
+    }
+
+    /** Returns whether the node gets no new objects, and its replicas are moved to other nodes. */
     boolean isDraining(RemoteSpoolNode node) {
-        return node.reportsDraining() || context.getState().isDraining(node.getId());
+        return node.reportsDraining()
+                || node.isDiskStalled()
+                || context.getState().isDraining(node.getId());
     }
 
     boolean isQuarantined(RemoteSpoolNode node) {

@@ -122,6 +122,10 @@ final class AttemptRun {
         return phase == Phase.AWAITING_SPACE;
     }
 
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
     void setWrittenBytes(long newWrittenBytes) {
         getStage().getQuery().addUnsavedBytes(newWrittenBytes - writtenBytes);
         writtenBytes = newWrittenBytes;

@@ -87,10 +87,11 @@ final class AttemptTracker {
 
     /** The first report may start the query's wait for space. The next one outside that wait gets new spool nodes. */
     void onWriteRefused(AttemptRun attempt, long writtenBytes) {
+        boolean hasWrittenMore = writtenBytes > attempt.getWrittenBytes();
         attempt.setWrittenBytes(writtenBytes);
         if (!attempt.isAwaitingSpace()) {
             attempt.awaitSpace();
-            waitForSpace(attempt);
+            waitForSpace(attempt, hasWrittenMore);
         } else if (!attempt.getStage().getQuery().isWaitingFor(QueryRun.WaitCause.SPOOL_SPACE)
                 && spool.getNodes().canWrite()) {
             attempt.resumeWriting();
@@ -235,10 +236,13 @@ final class AttemptTracker {
         TaskRun task = attempt.getTask();
         Failure failure = failed.failure();
         AttemptState state = AttemptState.CANCELED;
+        if (failure.hasCode(SpoolErrorCode.SPOOL_WRITE_FAILED)) {
+            spool.forgetReadFailures(attempt.getQueryId());
+        }
         if (failed.unavailableInput() != null) {
             waitForInput(attempt, failed.unavailableInput(), failure);
         } else if (failure.hasCode(SpoolErrorCode.SPOOL_FULL)) {
-            delayTask(task, OutageTimer.getRetryDelayMillis(waitForSpace(attempt)));
+            delayTask(task, OutageTimer.getRetryDelayMillis(waitForSpace(attempt, false)));
         } else if (!failure.hasCode(SpoolErrorCode.SPOOL_WRITE_FAILED)
                 || spool.getNodes().canWrite()) {
             state = AttemptState.FAILED;
@@ -249,9 +253,16 @@ final class AttemptTracker {
         logEnd(attempt, state, failed.statistics(), failure);
     }
 
-    /** Returns for how long the writes of the task have been refused. */
-    private long waitForSpace(AttemptRun attempt) {
-        long outageMillis = attempt.getTask().recordOutage(attempt, context.getMillis());
+    /**
+     * Returns for how long the writes of the task have been refused.
+     *
+     * @param hasWrittenMore whether the attempt goes on, and its object has grown since its last refusal
+     */
+    private long waitForSpace(AttemptRun attempt, boolean hasWrittenMore) {
+        OutageTimer timer = attempt.getTask().getSpaceOutageTimer();
+        long outageMillis = hasWrittenMore
+                ? timer.recordFailure(context.getMillis(), attempt.getLastProgressMillis())
+                : timer.recordUnexplainedFailure(context.getMillis(), attempt.getLastProgressMillis());
         StageTotals totals = attempt.getStage().getState().getTotals();
         shortages.onWriteRefused(
                 attempt.getStage().getQuery(),
@@ -263,25 +274,38 @@ final class AttemptTracker {
     /** If the leader can reach a replica, the cause may be the worker, so only this task waits. */
     private void waitForInput(AttemptRun attempt, AttemptId objectId, Failure failure) {
         TaskRun task = attempt.getTask();
-        long outageMillis = task.recordOutage(attempt, context.getMillis());
         task.getStage().getDescriptors().expireLocations();
         Optional<SavedObject> winner = context.getState().findWinner(objectId);
         if (winner.isEmpty()) {
             return;
         }
         spool.verifyReplicas(winner.get());
+        long outageMillis = recordReadFailure(attempt, winner.get());
         if (outageMillis >= context.getSettings().unavailableTimeoutMillis()) {
             context.failQuery(
                     attempt.getQueryId(),
                     CoordinatorErrorCode.SPOOL_UNAVAILABLE,
                     "Task %s could not read its input for %d ms: %s"
                             .formatted(attempt.getId().taskId(), outageMillis, failure.message()));
-        } else if (spool.getNodes().hasReachableReplica(winner.get())) {
+        } else if (spool.getNodes().hasReadableReplica(winner.get())) {
             task.recordWorkerFailure(attempt.getWorker());
             delayTask(task, OutageTimer.getRetryDelayMillis(outageMillis));
         } else {
             delayQuery(task.getStage().getQuery(), OutageTimer.getRetryDelayMillis(outageMillis), objectId);
         }
+    }
+
+    /** Returns for how long the task has been unable to read its inputs. */
+    private long recordReadFailure(AttemptRun attempt, SavedObject input) {
+        OutageTimer timer = attempt.getTask().getInputOutageTimer();
+        long progressMillis = attempt.getLastProgressMillis();
+        if (spool.getNodes().hasHadOutage(input, attempt.getStartMillis())) {
+            return timer.recordFailure(context.getMillis(), progressMillis);
+        }
+        // A recomputation counts as progress, since the read's own timeouts may have used up the task's.
+        boolean recomputes =
+                spool.recordReadFailure(input.attemptId(), attempt.getWorker().getId(), progressMillis);
+        return timer.recordUnexplainedFailure(context.getMillis(), recomputes ? context.getMillis() : progressMillis);
     }
 
     private void delayTask(TaskRun task, long delayMillis) {

@@ -12,6 +12,7 @@ import dev.bobbin.spool.SavedObject;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,8 @@ final class TaskRun {
 
     private Phase phase = Phase.IDLE;
     private @Nullable SavedObject proposedOutput;
-    private @Nullable OutageTimer outageTimer;
+    private @Nullable OutageTimer inputOutageTimer;
+    private @Nullable OutageTimer spaceOutageTimer;
     private TaskQueue retryQueue = TaskQueue.REPEATED;
 
     /** Above 1 while all live attempts are stragglers. */
@@ -180,7 +182,8 @@ final class TaskRun {
         endDelay();
         enterPhase(Phase.COMMITTING);
         proposedOutput = output;
-        outageTimer = null;
+        inputOutageTimer = null;
+        spaceOutageTimer = null;
         stage.addCommittingTask(this);
     }
 
@@ -228,12 +231,14 @@ final class TaskRun {
         return workerIds;
     }
 
-    /** Records a failure outside the retry budget, and returns the duration of the outage that causes it. */
-    long recordOutage(AttemptRun attempt, long nowMillis) {
-        if (outageTimer == null) {
-            outageTimer = new OutageTimer();
-        }
-        return outageTimer.recordFailure(nowMillis, attempt.getLastProgressMillis());
+    OutageTimer getInputOutageTimer() {
+        inputOutageTimer = Objects.requireNonNullElseGet(inputOutageTimer, OutageTimer::new);
+        return inputOutageTimer;
+    }
+
+    OutageTimer getSpaceOutageTimer() {
+        spaceOutageTimer = Objects.requireNonNullElseGet(spaceOutageTimer, OutageTimer::new);
+        return spaceOutageTimer;
     }
 
     @Override

@@ -7,13 +7,14 @@ package dev.bobbin.coordinator.scheduler.term;
 public final class OutageTimer {
     private static final long MIN_RECOVERY_MILLIS = 10_000;
 
-    /** Later outages count as one, which bounds the retries of work that always fails after some progress. */
+    /** Later unexplained outages count as one, which bounds the retries of work that always fails after some progress. */
     private static final int MAX_OUTAGE_COUNT = 10;
 
     private static final long MIN_RETRY_DELAY_MILLIS = 100;
     private static final long MAX_RETRY_DELAY_MILLIS = 2000;
 
-    private int outageCount;
+    private boolean started;
+    private int unexplainedOutageCount;
     private long startMillis;
     private long lastFailureMillis;
 
@@ -28,11 +29,23 @@ public final class OutageTimer {
      * @param lastProgressMillis when the failed attempt last made progress, or else when it started
      */
     public long recordFailure(long nowMillis, long lastProgressMillis) {
-        boolean recovered = lastProgressMillis - lastFailureMillis >= MIN_RECOVERY_MILLIS;
-        if (outageCount == 0 || (recovered && outageCount < MAX_OUTAGE_COUNT)) {
-            outageCount++;
-            startMillis = nowMillis;
-        }
+        return updateOutage(nowMillis, hasRecovered(lastProgressMillis));
+    }
+
+    /** Like {@link #recordFailure}, for a failure that the work itself may cause again and again. */
+    public long recordUnexplainedFailure(long nowMillis, long lastProgressMillis) {
+        boolean newOutage = hasRecovered(lastProgressMillis) && unexplainedOutageCount < MAX_OUTAGE_COUNT;
+        unexplainedOutageCount += newOutage ? 1 : 0;
+        return updateOutage(nowMillis, newOutage);
+    }
+
+    private boolean hasRecovered(long lastProgressMillis) {
+        return !started || lastProgressMillis - lastFailureMillis >= MIN_RECOVERY_MILLIS;
+    }
+
+    private long updateOutage(long nowMillis, boolean newOutage) {
+        started = true;
+        startMillis = newOutage ? nowMillis : startMillis;
         lastFailureMillis = nowMillis;
         return nowMillis - startMillis;
     }

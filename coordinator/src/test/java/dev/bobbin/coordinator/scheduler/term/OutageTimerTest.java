@@ -2,13 +2,10 @@ package dev.bobbin.coordinator.scheduler.term;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
-class KnownOutageTimerIssuesTest {
-    /** The scheduler fails a query once the returned duration reaches {@code query.spool-space-timeout}. */
+class OutageTimerTest {
     @Test
-    @ExpectedFailure("eleventh-refusal-fails-query")
     void everyShortageAfterProgressIsANewOutage() {
         OutageTimer timer = new OutageTimer();
         for (int minute = 1; minute <= 20; minute++) {
@@ -17,5 +14,16 @@ class KnownOutageTimerIssuesTest {
                     .as("the duration of outage %d at its first failure", minute)
                     .isZero();
         }
+    }
+
+    @Test
+    void eleventhUnexplainedFailureContinuesTheTenthOutage() {
+        OutageTimer timer = new OutageTimer();
+        for (int minute = 1; minute <= 10; minute++) {
+            assertThat(timer.recordUnexplainedFailure(minute * 60_000L, minute * 60_000L))
+                    .isZero();
+        }
+
+        assertThat(timer.recordUnexplainedFailure(660_000, 660_000)).isEqualTo(60_000);
     }
 }
