@@ -1,6 +1,5 @@
 package dev.bobbin.gateway.store;
 
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.HikariPoolMXBean;
@@ -18,9 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.flywaydb.core.Flyway;
 import org.flywaydb.core.api.FlywayException;
@@ -37,7 +34,6 @@ public final class Database implements AutoCloseable {
     private static final long CONNECTION_TIMEOUT_MILLIS = 2000;
     private static final int SOCKET_TIMEOUT_SECONDS = 10;
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
-    private static final double MAX_REPAIRS_PER_SECOND = 1.0 / 30;
 
     /** Maps the current row of a result. */
     @FunctionalInterface
@@ -56,24 +52,22 @@ public final class Database implements AutoCloseable {
     private final String url;
     private final String user;
     private final String password;
-    /** Null unless the store is a SQLite file that no other gateway opens, so that this one can repair it. */
-    private final @Nullable Path exclusiveFile;
+    /** Null unless the store is a SQLite file. */
+    private volatile @Nullable StoreMonitor monitor;
+
     /** SQLite has one writer at a time. Waiting here is fair, and leaves the connections to the readers. */
     private final Semaphore writePermits;
     /** Statements share this lock, and a repair holds it alone while it replaces the pool. */
     private final ReadWriteLock poolLock = new ReentrantReadWriteLock();
 
-    private final Lock repairLock = new ReentrantLock();
-    private final RateLimiter repairLimiter = RateLimiter.create(MAX_REPAIRS_PER_SECOND);
     private final Semaphore migrationLock = new Semaphore(1);
     private volatile HikariDataSource pool;
     private volatile boolean migrated;
 
-    Database(String url, String user, String password, @Nullable Path exclusiveFile) {
+    Database(String url, String user, String password) {
         this.url = url;
         this.user = user;
         this.password = password;
-        this.exclusiveFile = exclusiveFile;
         writePermits = new Semaphore(isEmbedded(url) ? 1 : POOL_SIZE, true);
         pool = createPool(url, user, password);
     }
@@ -101,9 +95,8 @@ public final class Database implements AutoCloseable {
     public static Database open(Configuration configuration) {
         Path dataDirectory = configuration.get(NodeConfig.DATA_DIRECTORY);
         String url = configuration.find(GatewayConfig.STORE_URL).orElse(null);
-        Path exclusiveFile = null;
+        boolean shared = url != null;
         if (url == null) {
-            exclusiveFile = dataDirectory.toAbsolutePath().resolve(EmbeddedStore.FILE_NAME);
             url = EmbeddedStore.prepare(dataDirectory, configuration);
         } else if (isEmbedded(url)) {
             EmbeddedStore.loadNativeLibrary(dataDirectory);
@@ -111,11 +104,14 @@ public final class Database implements AutoCloseable {
             throw new ConfigurationException("Invalid value for %s: expected jdbc:postgresql://HOST:PORT/DATABASE"
                     .formatted(GatewayConfig.STORE_URL.name()));
         }
-        return new Database(
-                url,
-                configuration.get(GatewayConfig.STORE_USER),
-                configuration.get(GatewayConfig.STORE_PASSWORD),
-                exclusiveFile);
+        Database database = new Database(
+                url, configuration.get(GatewayConfig.STORE_USER), configuration.get(GatewayConfig.STORE_PASSWORD));
+        if (isEmbedded(url)) {
+            StoreMonitor monitor = new StoreMonitor(EmbeddedStore.parseUrl(url), shared, database::runWithClosedPool);
+            database.monitor = monitor;
+            monitor.start();
+        }
+        return database;
     }
 
     /** Returns the collation that orders ASCII text as {@link String#compareTo} does. */
@@ -218,20 +214,21 @@ public final class Database implements AutoCloseable {
         if (!Uninterruptibles.tryLockUninterruptibly(poolLock.readLock(), LOCK_TIMEOUT)) {
             throw new StoreUnavailableException(new SQLException("It is being repaired"));
         }
+        StoreMonitor storeMonitor = monitor;
         try {
+            if (storeMonitor != null) {
+                storeMonitor.acquireAccess();
+            }
             migrateOnce();
             try (Connection connection = pool.getConnection()) {
-                if (replicated) {
-                    installReplicaTriggers(connection);
-                }
-                try (PreparedStatement statement = connection.prepareStatement(sql)) {
+                try (PreparedStatement statement =
+                        replicated ? prepareReplicatedWrite(connection, sql) : connection.prepareStatement(sql)) {
                     return action.apply(statement);
                 }
             }
         } catch (SQLException | FlywayException e) {
-            Path file = exclusiveFile;
-            if (file != null && StoreRepair.isCorruption(e) && repairLimiter.tryAcquire()) {
-                Thread.ofPlatform().name("repair-store").daemon().start(() -> repairFiles(file, e));
+            if (storeMonitor != null && StoreRepair.isCorruption(e)) {
+                storeMonitor.reportCorruption(e);
             }
             throw new StoreUnavailableException(e);
         } finally {
@@ -239,29 +236,26 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private void installReplicaTriggers(Connection connection) throws SQLException {
+    private PreparedStatement prepareReplicatedWrite(Connection connection, String sql) throws SQLException {
         try {
             StoreReplica.installTriggers(connection);
+            return connection.prepareStatement(sql);
         } catch (SQLException e) {
-            // A connection with only some of the triggers must not write.
+            // The connection may have only some of the triggers, or those of another schema.
             pool.evictConnection(connection);
             throw e;
         }
     }
 
-    private void repairFiles(Path file, Exception corruption) {
-        repairLock.lock();
+    private void runWithClosedPool(Runnable action) {
         poolLock.writeLock().lock();
         try {
-            if (!pool.isClosed()) {
-                pool.close();
-                // The new pool connects on its first use.
-                pool = createPool(url, user, password);
-                EmbeddedStore.repairFiles(file, corruption);
-            }
+            pool.close();
+            // The new pool connects on its first use.
+            pool = createPool(url, user, password);
+            action.run();
         } finally {
             poolLock.writeLock().unlock();
-            repairLock.unlock();
         }
     }
 
@@ -308,11 +302,15 @@ public final class Database implements AutoCloseable {
 
     @Override
     public void close() {
-        repairLock.lock();
-        try {
-            pool.close();
-        } finally {
-            repairLock.unlock();
+        StoreMonitor storeMonitor = monitor;
+        if (storeMonitor == null) {
+            closePool();
+        } else {
+            storeMonitor.close(this::closePool);
         }
+    }
+
+    private void closePool() {
+        pool.close();
     }
 }

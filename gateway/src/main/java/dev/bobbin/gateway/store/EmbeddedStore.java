@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -46,7 +47,7 @@ public final class EmbeddedStore {
             new H2Migration(file, configuration).runIfNeeded();
             repair.reconcileWithReplica();
             initializeFile(file);
-            try (Database database = new Database(formatUrl(file), "", "", null)) {
+            try (Database database = new Database(formatUrl(file), "", "")) {
                 database.migrateOnce();
             }
         } catch (IOException | SQLException | FlywayException e) {
@@ -112,6 +113,13 @@ public final class EmbeddedStore {
         } catch (IOException | SQLException | FlywayException e) {
             LOG.error("Cannot repair {}; the store is down until the file is restored or moved away", file, e);
         }
+    }
+
+    static Path parseUrl(String url) {
+        String location = url.substring(URL_PREFIX.length()).replaceFirst("\\?.*", "");
+        return location.startsWith("file:/")
+                ? Path.of(URI.create(location))
+                : Path.of(location).toAbsolutePath();
     }
 
     static String formatUrl(Path file) {

@@ -14,9 +14,9 @@ import java.util.Optional;
  *
  * @param writeCount the number of row changes in the replicated tables. SQLite commits the store before the replica, so an
  *     undamaged store never has the lower count.
- * @param invalidJsonCount the number of values in the JSON columns of those tables that do not parse
+ * @param checksumValid whether the rows of those tables match the {@link RowChecksum} that their writes have left
  */
-record StoreFileState(long writeCount, long invalidJsonCount) {
+record StoreFileState(long writeCount, boolean checksumValid) {
     /** Returns empty if {@code file} is missing or has no write counter, like the stores of releases 0.1.0 and 0.2.0. */
     static Optional<StoreFileState> readFile(Path file, String tablePrefix) throws SQLException {
         if (Files.notExists(file)) {
@@ -30,25 +30,17 @@ record StoreFileState(long writeCount, long invalidJsonCount) {
             if (StoreReplica.listColumns(statement, counterTable).isEmpty()) {
                 return Optional.empty();
             }
-            long invalidJsonCount = 0;
-            for (String table : StoreReplica.DATA_TABLES) {
-                for (String column : StoreReplica.listColumns(statement, tablePrefix + table)) {
-                    if (column.endsWith("_json")) {
-                        invalidJsonCount += queryLong(
-                                statement,
-                                "SELECT count(*) FROM %s WHERE NOT json_valid(%s)"
-                                        .formatted(tablePrefix + table, column));
-                    }
-                }
-            }
+            RowChecksum.registerFunction(connection);
             return Optional.of(new StoreFileState(
-                    queryLong(statement, "SELECT max(write_count) FROM " + counterTable), invalidJsonCount));
+                    queryLong(statement, "SELECT max(write_count) FROM " + counterTable),
+                    queryLong(statement, "SELECT max(checksum) FROM " + counterTable)
+                            == queryLong(
+                                    statement, "SELECT " + RowChecksum.formatFileChecksum(statement, tablePrefix))));
         }
     }
 
     boolean supersedes(StoreFileState other) {
-        return writeCount > other.writeCount
-                || (writeCount == other.writeCount && invalidJsonCount < other.invalidJsonCount);
+        return writeCount > other.writeCount || (checksumValid && !other.checksumValid);
     }
 
     private static long queryLong(Statement statement, String sql) throws SQLException {

@@ -39,7 +39,8 @@ final class StoreRepair {
         return Throwables.getCausalChain(failure).stream()
                 .anyMatch(cause -> cause instanceof SQLiteException sqlite
                         && (sqlite.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
-                                || sqlite.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code));
+                                || sqlite.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code
+                                || String.valueOf(sqlite.getMessage()).contains(StoreReplica.MISMATCH_MESSAGE)));
     }
 
     void completeInterruptedRepair() throws IOException, SQLException {
@@ -58,11 +59,29 @@ final class StoreRepair {
         }
         if (isStoreSuperseded()) {
             repairFiles();
-        } else if (StoreFileState.readFile(storeFile, "").isEmpty()) {
-            // The store is from an older release, which may have written it after a downgrade, or the replica is
-            // unusable.
+        } else if (!hasValidChecksum(storeFile)) {
+            // The store is from an older release, which may have written it after a downgrade, or both files are
+            // damaged.
             archiveReplica();
         }
+    }
+
+    /** Returns whether the store has a replica, and one of them has lost writes or has a damaged row. Writes may go on meanwhile. */
+    boolean needsRepair() throws SQLException {
+        Path replicaFile = StoreReplica.getFile(storeFile);
+        // The replica commits last, so reading it first never finds it ahead of an undamaged store.
+        Optional<StoreFileState> replica = StoreFileState.readFile(replicaFile, StoreReplica.TABLE_PREFIX);
+        return replica.isPresent()
+                && (!replica.get().checksumValid()
+                        || StoreFileState.readFile(storeFile, "")
+                                .map(replica.get()::supersedes)
+                                .orElse(true));
+    }
+
+    private static boolean hasValidChecksum(Path file) throws SQLException {
+        return StoreFileState.readFile(file, "")
+                .filter(StoreFileState::checksumValid)
+                .isPresent();
     }
 
     /** Renames the replica, if there is one, so that the next synchronization creates a new file. */
@@ -118,6 +137,9 @@ final class StoreRepair {
             rebuildStore();
         }
         completeInterruptedRepair();
+        if (!hasValidChecksum(storeFile)) {
+            archiveReplica();
+        }
         deleteDatabase(StoreReplica.getFile(storeFile));
         StoreReplica.synchronize(storeFile);
     }

@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 final class StoreReplica {
     static final String FILE_NAME = "store-replica.sqlite";
     static final String TABLE_PREFIX = "replica_";
-    /** Has one row, with {@link StoreFileState#writeCount}. Only an embedded store has this table, so no migration creates it. */
+    static final String MISMATCH_MESSAGE = "A row of the store differs from its replica";
+    /** Has one row, with the write count and the checksum. Only an embedded store has this table, so no migration creates it. */
     static final String COUNTER_TABLE = "write_counter";
 
     static final List<String> DATA_TABLES =
@@ -30,10 +31,6 @@ final class StoreReplica {
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
     private static final List<String> TABLES =
             Stream.concat(DATA_TABLES.stream(), Stream.of(COUNTER_TABLE)).toList();
-    private static final String INCREMENT_COUNTERS = """
-            UPDATE write_counter SET write_count = write_count + 1;
-            UPDATE replica_write_counter SET write_count = (SELECT write_count FROM write_counter);
-            """;
 
     private StoreReplica() {}
 
@@ -50,6 +47,7 @@ final class StoreReplica {
             attachReplica(connection, storeFile);
             statement.execute("BEGIN IMMEDIATE");
             createCounterIfAbsent(statement);
+            statement.execute("UPDATE write_counter SET checksum = " + RowChecksum.formatFileChecksum(statement, ""));
             for (String table : TABLES) {
                 // A trigger cannot qualify a table's name, so the replica's tables have other names.
                 statement.execute("DROP TABLE IF EXISTS replica.replica_" + table);
@@ -77,14 +75,32 @@ final class StoreReplica {
             for (String table : DATA_TABLES) {
                 String copyRow =
                         "REPLACE INTO replica_%1$s SELECT rowid, * FROM %1$s WHERE rowid = NEW.rowid".formatted(table);
-                String trigger = "CREATE TEMP TRIGGER %1$s_%2$s AFTER %2$s ON main.%1$s BEGIN %3$s; "
-                        + INCREMENT_COUNTERS + "END";
-                statement.execute(trigger.formatted(table, "INSERT", copyRow));
-                statement.execute(trigger.formatted(table, "UPDATE", copyRow));
-                statement.execute(trigger.formatted(
-                        table, "DELETE", "DELETE FROM replica_%s WHERE source_rowid = OLD.rowid".formatted(table)));
+                String oldChecksum = RowChecksum.formatRowChecksum(statement, table, "OLD");
+                String newChecksum = RowChecksum.formatRowChecksum(statement, table, "NEW");
+                // An update would otherwise copy the damaged columns of its row.
+                String verifyRow =
+                        "SELECT RAISE(ABORT, '%s') WHERE %s IS NOT (SELECT %s FROM replica_%s AS copy WHERE source_rowid = OLD.rowid); "
+                                .formatted(
+                                        MISMATCH_MESSAGE,
+                                        oldChecksum,
+                                        RowChecksum.formatRowChecksum(statement, table, "copy"),
+                                        table);
+                String deleteRow = "DELETE FROM replica_%s WHERE source_rowid = OLD.rowid".formatted(table);
+                statement.execute(formatTrigger(table, "INSERT", copyRow, "+" + newChecksum));
+                statement.execute(
+                        formatTrigger(table, "UPDATE", verifyRow + copyRow, "+" + newChecksum + "-" + oldChecksum));
+                statement.execute(formatTrigger(table, "DELETE", verifyRow + deleteRow, "-" + oldChecksum));
             }
         }
+    }
+
+    private static String formatTrigger(String table, String operation, String replicaWrite, String checksumChange) {
+        return """
+                CREATE TEMP TRIGGER %1$s_%2$s AFTER %2$s ON main.%1$s BEGIN
+                    %3$s;
+                    UPDATE write_counter SET write_count = write_count + 1, checksum = checksum %4$s;
+                    UPDATE replica_write_counter SET (write_count, checksum) = (SELECT write_count, checksum FROM write_counter);
+                END""".formatted(table, operation, replicaWrite, checksumChange);
     }
 
     /** Replaces the rows of {@code target} with those in the replica of {@code storeFile}. */
@@ -104,10 +120,12 @@ final class StoreReplica {
     }
 
     private static void createCounterIfAbsent(Statement statement) throws SQLException {
-        statement.execute("CREATE TABLE IF NOT EXISTS main.%s AS SELECT 0 AS write_count".formatted(COUNTER_TABLE));
+        statement.execute("CREATE TABLE IF NOT EXISTS main.%s AS SELECT 0 AS write_count, 0 AS checksum"
+                .formatted(COUNTER_TABLE));
     }
 
     private static void attachReplica(Connection connection, Path storeFile) throws SQLException {
+        RowChecksum.registerFunction(connection);
         try (PreparedStatement attach = connection.prepareStatement("ATTACH ? AS replica");
                 Statement statement = connection.createStatement()) {
             attach.setString(1, getFile(storeFile).toString());

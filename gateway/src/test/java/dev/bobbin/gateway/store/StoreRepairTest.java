@@ -3,10 +3,11 @@ package dev.bobbin.gateway.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.primitives.Bytes;
 import dev.bobbin.core.config.Configuration;
-import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.core.thread.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StoreRepairTest {
+    private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(3);
     private static final int PAGE_BYTES = 4096;
     private static final int HISTORY_ROW_COUNT = 300;
     private static final String READ_HISTORY = "SELECT summary_json FROM query_history";
@@ -143,7 +146,7 @@ class StoreRepairTest {
     void rebuildsAMissingStoreThatASharingGatewayHasRecreated() throws IOException {
         Path file = directory.resolve(EmbeddedStore.FILE_NAME);
         Files.delete(file);
-        try (Database database = new Database(EmbeddedStore.formatUrl(file), "", "", null)) {
+        try (Database database = new Database(EmbeddedStore.formatUrl(file), "", "")) {
             assertThat(queryStrings(database, READ_HISTORY)).isEmpty();
         }
         try (Database database = openDatabase()) {
@@ -195,10 +198,63 @@ class StoreRepairTest {
         assertRepairsValue(fileName, (byte) 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"store.sqlite", "store-replica.sqlite"})
+    void repairsAValueThatIsStillJson(String fileName) throws IOException {
+        assertRepairsValue(fileName, (byte) 'x');
+    }
+
     @Test
-    @ExpectedFailure("Rows have no checksum, so a damaged value that is still JSON overwrites its replica")
-    void repairsAValueThatIsStillJson() throws IOException {
-        assertRepairsValue(EmbeddedStore.FILE_NAME, (byte) 'x');
+    void anUpdateDoesNotCopyADamagedRowToTheReplica() throws SQLException {
+        try (Database database = openDatabase()) {
+            damageQueuedQuery();
+            var _ = catchThrowable(() -> database.update("UPDATE queued_query SET claim_owner = 'gateway'"));
+            awaitRepairedQuery(database);
+        }
+    }
+
+    @Test
+    void repairsARowOfAFileThatTwoGatewaysHaveOpen() throws SQLException {
+        Configuration configuration = Configuration.of(
+                Map.of("node.data-directory", directory.toString(), "gateway.store.url", getStoreUrl()));
+        try (Database first = Database.open(configuration);
+                Database second = Database.open(configuration)) {
+            assertHasAcknowledgedRows(first);
+            assertHasAcknowledgedRows(second);
+            damageQueuedQuery();
+            awaitRepairedQuery(first);
+            Polling.requireWithin(
+                    REPAIR_TIMEOUT,
+                    "the second gateway writes",
+                    () -> catchThrowable(() -> second.update("UPDATE routing_rules SET rules_json = 'new'")) == null);
+            awaitValue(first, "SELECT rules_json FROM routing_rules", "new");
+        }
+    }
+
+    private String getStoreUrl() {
+        return EmbeddedStore.formatUrl(directory.resolve(EmbeddedStore.FILE_NAME));
+    }
+
+    /** A connection without the triggers changes neither the checksum nor the replica. */
+    private void damageQueuedQuery() throws SQLException {
+        try (Connection connection = DriverManager.getConnection(getStoreUrl());
+                Statement statement = connection.createStatement()) {
+            statement.execute("UPDATE queued_query SET query_json = '[]' WHERE query_id = 'a'");
+        }
+    }
+
+    private static void awaitRepairedQuery(Database database) {
+        awaitValue(database, "SELECT query_json FROM queued_query WHERE query_id = 'a'", "{}");
+    }
+
+    private static void awaitValue(Database database, String sql, String expected) {
+        Polling.requireWithin(REPAIR_TIMEOUT, sql + " returns " + expected, () -> {
+            try {
+                return queryStrings(database, sql).equals(List.of(expected));
+            } catch (StoreUnavailableException e) {
+                return false;
+            }
+        });
     }
 
     private void assertRepairsValue(String fileName, byte replacement) throws IOException {

@@ -41,7 +41,6 @@ class StoreFailureTest {
     }
 
     @Test
-    @ExpectedFailure("Only the start of the whole deployment repairs a shared SQLite file")
     void aGatewayRepairsASharedFile() throws IOException {
         Files.writeString(directory.resolve("store/store.sqlite"), "corrupt".repeat(1000));
         RawClient client = deployment.startGateway("gateway");

@@ -1,0 +1,52 @@
+package dev.bobbin.gateway.store;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.sqlite.Function;
+import org.sqlite.SQLiteConnection;
+
+/** The SQL function {@code row_checksum}: the CRC-32C of its arguments. The checksum of a file is the sum over its replicated rows. */
+final class RowChecksum extends Function {
+    private RowChecksum() {}
+
+    static void registerFunction(Connection connection) throws SQLException {
+        Function.create(connection.unwrap(SQLiteConnection.class), "row_checksum", new RowChecksum());
+    }
+
+    /** Returns the expression for the checksum of the row {@code rowName}, which has the columns of {@code table}. */
+    static String formatRowChecksum(Statement statement, String table, String rowName) throws SQLException {
+        return StoreReplica.listColumns(statement, table).stream()
+                .filter(column -> !column.equals("source_rowid"))
+                .map(column -> rowName + "." + column)
+                .collect(Collectors.joining(", ", "row_checksum(", ")"));
+    }
+
+    /** Returns the expression that computes the checksum of a file from its rows. */
+    static String formatFileChecksum(Statement statement, String tablePrefix) throws SQLException {
+        List<String> sums = new ArrayList<>();
+        for (String table : StoreReplica.DATA_TABLES) {
+            String name = tablePrefix + table;
+            sums.add("(SELECT coalesce(sum(%s), 0) FROM %s)".formatted(formatRowChecksum(statement, name, name), name));
+        }
+        return String.join(" + ", sums);
+    }
+
+    @Override
+    protected void xFunc() throws SQLException {
+        Hasher hasher = Hashing.crc32c().newHasher();
+        for (int index = 0; index < args(); index++) {
+            hasher.putInt(value_type(index));
+            byte[] value = value_blob(index);
+            if (value != null) {
+                hasher.putInt(value.length).putBytes(value);
+            }
+        }
+        result(hasher.hash().padToLong());
+    }
+}
