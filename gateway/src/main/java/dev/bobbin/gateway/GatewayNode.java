@@ -2,6 +2,7 @@ package dev.bobbin.gateway;
 
 import com.google.common.io.Closer;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.gateway.api.AdminApi;
 import dev.bobbin.gateway.api.ApiRoutes;
 import dev.bobbin.gateway.api.CommitLeaseRenewer;
@@ -25,6 +26,7 @@ import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.routing.SettingsStore;
 import dev.bobbin.gateway.security.Authenticator;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpServer;
 import dev.bobbin.http.InternalHttpClient;
 import dev.bobbin.http.MonitoringRoutes;
@@ -35,6 +37,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import org.eclipse.jetty.http.HttpStatus;
 
 /** A gateway: the one address of a deployment for clients, operators and browsers. */
 public final class GatewayNode implements AutoCloseable {
@@ -92,10 +95,11 @@ public final class GatewayNode implements AutoCloseable {
         Routes routes = new Routes();
         QueryApi queryApi = new QueryApi(clusters, history, queue);
         ProcedureCalls procedures = new ProcedureCalls(authenticator, dispatcher, queryApi, clusters);
-        PendingCancellations cancellations = new PendingCancellations(database, settings);
+        PendingCancellations cancellations =
+                new PendingCancellations(database, settings, configuration.get(NodeConfig.DATA_DIRECTORY));
         components.register(cancellations::close);
         components.register(new CommitLeaseRenewer(clusters, cancellations)::close);
-        PendingStarts starts = new PendingStarts(database, settings, cancellations);
+        PendingStarts starts = new PendingStarts(database, settings, cancellations, dispatcher);
         components.register(starts::close);
         new StatementProxy(
                         configuration,
@@ -113,6 +117,7 @@ public final class GatewayNode implements AutoCloseable {
         queryApi.addTo(apiRoutes);
         WebUi.addTo(routes, authenticator);
         MonitoringRoutes.addTo(routes, registry, () -> findReadinessProblem(clusters));
+        routes.add("GET", "/health/clusters", _ -> checkAllClusters(clusters));
         HttpServer server = HttpServer.start(configuration, routes, options);
         components.register(server::close);
         port = server.getPort();
@@ -122,6 +127,13 @@ public final class GatewayNode implements AutoCloseable {
         boolean hasLeader = clusters.getAll().stream()
                 .anyMatch(cluster -> cluster.getLeader().findReport().isPresent());
         return hasLeader ? Optional.empty() : Optional.of("No cluster has a leader");
+    }
+
+    private static HttpReply checkAllClusters(ClusterRegistry clusters) {
+        return clusters.getAll().stream()
+                        .allMatch(cluster -> cluster.getLeader().findReport().isPresent())
+                ? HttpReply.ofText(HttpStatus.OK_200, "Every cluster has a leader")
+                : HttpReply.ofText(HttpStatus.SERVICE_UNAVAILABLE_503, "A cluster has no leader");
     }
 
     public int getPort() {

@@ -7,6 +7,7 @@ import com.google.common.base.Utf8;
 import com.google.common.primitives.Longs;
 import dev.bobbin.core.config.Units;
 import dev.bobbin.core.id.QueryId;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -92,6 +93,15 @@ public final class HttpCall {
                     "Invalid value '%s' for parameter %s: expected a non-negative integer".formatted(text.get(), name));
         }
         return value;
+    }
+
+    /** Reads the body without keeping it, so that a client that is still sending receives the response. */
+    public void discardBody() {
+        try {
+            Content.Source.consumeAll(request);
+        } catch (IOException e) {
+            throw new HttpStatusException(HttpStatus.BAD_REQUEST_400, "The request body is unreadable: " + e);
+        }
     }
 
     /** Reads the body as UTF-8. It can be read once. */

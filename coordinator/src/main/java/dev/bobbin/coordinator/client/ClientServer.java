@@ -53,6 +53,7 @@ public final class ClientServer implements AutoCloseable {
         routes.add("DELETE", queryPath, guard.apply(status::killQuery));
         routes.add("POST", queryPath + "/cancel", guard.apply(status::cancelQuery));
         routes.add("POST", queryPath + "/start", guard.apply(status::startQuery));
+        routes.add("POST", queryPath + "/heartbeat", guard.apply(status::recordHeartbeat));
         routes.add("PUT", CommitLeaseToken.PATH, guard.apply(status::renewCommitLease));
         routes.add("PUT", drainPath, guard.apply(call -> status.setDraining(call, true)));
         routes.add("DELETE", drainPath, guard.apply(call -> status.setDraining(call, false)));

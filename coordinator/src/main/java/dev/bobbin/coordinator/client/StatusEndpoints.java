@@ -22,6 +22,7 @@ import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QueryListing;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
@@ -75,18 +76,31 @@ final class StatusEndpoints {
 
     HttpReply listQueries(HttpCall call) throws InterruptedException {
         long endedSince = call.getLongQueryParameter("endedSince", 0);
+        long pageBytes = call.getLongQueryParameter("pageBytes", Long.MAX_VALUE);
+        String after = call.findQueryParameter("after").orElse("");
         long now = System.currentTimeMillis();
         boolean draining = ServiceCalls.await(service.isClusterDraining());
         List<QueryStatus> statuses = ServiceCalls.await(service.listQueries());
         List<QuerySummary> queries = statuses.stream()
+                .filter(status -> status.queryId().value().compareTo(after) > 0)
                 .map(this::summarizeQuery)
                 .filter(query -> query.isLive() || query.createdEpochMillis() + query.elapsedMillis() >= endedSince)
+                .sorted(Comparator.comparing(QuerySummary::queryId))
                 .toList();
+        int queryCount = 0;
+        for (long sizeBytes = 0; queryCount < queries.size() && sizeBytes <= pageBytes; queryCount++) {
+            sizeBytes += queries.get(queryCount).estimateSizeBytes();
+        }
         List<QueryId> unreadQueryIds = statuses.stream()
                 .filter(QueryStatus::resultUnread)
                 .map(QueryStatus::queryId)
                 .toList();
-        return HttpReply.ofJson(new QueryListing(now, queries, unreadQueryIds, draining));
+        return HttpReply.ofJson(new QueryListing(
+                now,
+                queries.subList(0, queryCount),
+                unreadQueryIds,
+                draining,
+                queryCount < queries.size() ? queries.get(queryCount - 1).queryId() : null));
     }
 
     HttpReply getQuery(HttpCall call) throws InterruptedException {
@@ -123,6 +137,12 @@ final class StatusEndpoints {
         if (SessionProperties.getValue(status.session(), SessionProperties.DETACHED)) {
             ServiceCalls.await(service.start(status.queryId(), Duration.ZERO));
         }
+        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+    }
+
+    /** Keeps a registration whose start a gateway delays for a limit. */
+    HttpReply recordHeartbeat(HttpCall call) throws InterruptedException {
+        service.touch(ServiceCalls.getAuthorizedStatus(service, call).queryId());
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 

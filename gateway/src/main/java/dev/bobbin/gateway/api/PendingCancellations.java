@@ -5,10 +5,12 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.LocalStateFile;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
@@ -18,12 +20,17 @@ import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delivers the cancellations that no leader has confirmed, because Java clients send one only once. They are in the store, so
- * any gateway delivers them after a crash. {@link CommitLeaseRenewer} orders them before the commits of their queries.
+ * any gateway delivers them after a crash. {@link CommitLeaseRenewer} orders them before the commits of their queries. Each
+ * gateway also has a copy in its data directory, which replaces the store during an outage; see {@link GatewayRegistrations}.
  */
 public final class PendingCancellations implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PendingCancellations.class);
@@ -42,7 +50,13 @@ public final class PendingCancellations implements AutoCloseable {
     /** Above the length of any page's path. Only a leader can validate a path, so this bounds what a request stores. */
     private static final int MAX_PATH_LENGTH = 500;
 
-    /** After the store has failed for this long, commits go ahead with the cancellations that this gateway knows. */
+    private static final Duration REGISTRATION_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration COPY_TIMEOUT = Duration.ofSeconds(8);
+
+    /** From this number of cancellations on, only those of live queries are added. Only a leader can validate the others. */
+    private static final int MAX_UNVALIDATED_COUNT = 10_000;
+
+    /** After the store has failed for this long, a registered gateway renews commit leases from its copy. */
     private static final Duration STORE_OUTAGE_TIMEOUT = Duration.ofSeconds(5);
 
     /**
@@ -61,9 +75,15 @@ public final class PendingCancellations implements AutoCloseable {
         }
     }
 
+    /** @param expiryMillis until this time, {@code cancellations} includes every acknowledged one that is not delivered */
+    private record LocalCopy(String gatewayId, long expiryMillis, Set<Cancellation> cancellations) {}
+
     private final Database database;
     private final SettingsLoader settings;
-    private final PeriodicTask task;
+    private final LocalStateFile<LocalCopy> copyFile;
+    private final GatewayRegistrations registrations;
+    private final List<PeriodicTask> storeTasks;
+    private final PeriodicTask deliveryTask;
 
     /** The cancellations that this gateway has received or read, so that a poll never waits for the store. */
     private final SetMultimap<QueryId, Cancellation> undelivered =
@@ -74,15 +94,33 @@ public final class PendingCancellations implements AutoCloseable {
     /** Null unless the latest periodic read of the store has failed. */
     private volatile @Nullable Deadline storeOutageDeadline;
 
-    public PendingCancellations(Database database, SettingsLoader settings) {
+    @GuardedBy("this")
+    private LocalCopy savedCopy;
+
+    private volatile long registeredExpiryMillis;
+    private volatile long copyExpiryMillis;
+    private Deadline nextRegistration = Deadline.after(Duration.ZERO);
+
+    public PendingCancellations(Database database, SettingsLoader settings, Path dataDirectory) {
         this.database = database;
         this.settings = settings;
-        task = new PeriodicTask("deliver-cancellations", INTERVAL, this::deliverCancellations).start();
+        copyFile = new LocalStateFile<>(dataDirectory.resolve("cancellations-v1.json"), LocalCopy.class);
+        LocalCopy copy = copyFile.readValue()
+                .orElseGet(() -> new LocalCopy(UUID.randomUUID().toString(), 0, Set.of()));
+        copy.cancellations().forEach(cancellation -> undelivered.put(cancellation.queryId(), cancellation));
+        savedCopy = copy;
+        registeredExpiryMillis = copy.expiryMillis();
+        copyExpiryMillis = copy.expiryMillis();
+        registrations = new GatewayRegistrations(database, copy.gatewayId());
+        storeTasks = List.of(
+                new PeriodicTask("register-gateway", INTERVAL, this::renewRegistration).start(),
+                new PeriodicTask("copy-cancellations", INTERVAL, this::copyCancellations).start());
+        deliveryTask = new PeriodicTask("deliver-cancellations", INTERVAL, this::deliverCancellations).start();
     }
 
     /**
      * Sends {@code request} to the leader until {@code deadline}, and then saves it. Returns the leader's reply, or empty once
-     * the request is on disk and every commit lease that could have missed it has expired.
+     * every registered gateway has the request on disk and every commit lease that could have missed it has expired.
      */
     Optional<HttpReply> sendOrSave(Cluster cluster, QueryId queryId, OutgoingRequest request, Deadline deadline)
             throws InterruptedException {
@@ -90,11 +128,41 @@ public final class PendingCancellations implements AutoCloseable {
         if (reply.isPresent()) {
             return reply;
         }
-        addCancellation(queryId, request);
+        if (undelivered.size() >= MAX_UNVALIDATED_COUNT
+                && !cluster.getLiveQueries().contains(queryId)) {
+            throw new HttpStatusException(
+                    HttpStatus.SERVICE_UNAVAILABLE_503,
+                    MAX_UNVALIDATED_COUNT + " cancellations already wait for a leader");
+        }
+        Cancellation cancellation = addCancellation(queryId, request);
+        Map<String, Long> copyCounts = registrations.readCopyCounts();
+        Deadline copyDeadline = Deadline.after(COPY_TIMEOUT);
+        while (!registrations.haveAllCopiedSince(copyCounts) && isStored(cancellation)) {
+            if (copyDeadline.hasPassed()) {
+                throw new HttpStatusException(
+                        HttpStatus.SERVICE_UNAVAILABLE_503,
+                        "The cancellation of query " + queryId
+                                + " is saved, but neither a leader nor every gateway has confirmed it");
+            }
+            reply = cluster.getLeader().send(request, Deadline.after(INTERVAL));
+            if (reply.isPresent()) {
+                return reply;
+            }
+        }
         return cluster.getLeader().send(request, Deadline.after(CommitLeaseToken.LEASE_DURATION));
     }
 
-    private void addCancellation(QueryId queryId, OutgoingRequest request) {
+    /** Returns false once a gateway has delivered the cancellation. */
+    private boolean isStored(Cancellation cancellation) {
+        return !database.query(
+                        "SELECT 1 FROM pending_cancellation WHERE page_path = ? AND required_owner = ?",
+                        _ -> true,
+                        cancellation.pagePath(),
+                        cancellation.requiredOwner())
+                .isEmpty();
+    }
+
+    private Cancellation addCancellation(QueryId queryId, OutgoingRequest request) {
         if (request.pathAndQuery().length() > MAX_PATH_LENGTH) {
             throw new HttpStatusException(HttpStatus.NOT_FOUND_404, "Query " + queryId + " has no such page");
         }
@@ -104,11 +172,17 @@ public final class PendingCancellations implements AutoCloseable {
                 Strings.nullToEmpty(request.headers().get(ProtocolHeaders.REQUIRED_OWNER)));
         // If the store fails, the client gets status 503, which Java clients ignore. This gateway still delivers it.
         undelivered.put(queryId, cancellation);
+        try {
+            saveCopy();
+        } catch (UncheckedIOException e) {
+            LOG.warn("The cancellation of query {} is not in the data directory", queryId, e);
+        }
         database.update(
                 "INSERT INTO pending_cancellation (query_id, page_path, required_owner) VALUES (?, ?, ?)",
                 queryId.value(),
                 cancellation.pagePath(),
                 cancellation.requiredOwner());
+        return cancellation;
     }
 
     /**
@@ -126,9 +200,11 @@ public final class PendingCancellations implements AutoCloseable {
 
     /** Returns whether the cluster has received every cancellation that was saved before this call. */
     boolean deliverToCluster(String clusterId) throws InterruptedException {
+        // The expiry is read first, because it covers only the cancellations that were copied before it was set.
+        long expiryMillis = copyExpiryMillis;
         Set<Cancellation> cancellations = Sets.newHashSet(undelivered.values().toArray(new Cancellation[0]));
         Deadline outageDeadline = storeOutageDeadline;
-        if (outageDeadline == null || !outageDeadline.hasPassed()) {
+        if (outageDeadline == null || !outageDeadline.hasPassed() || System.currentTimeMillis() > expiryMillis) {
             cancellations.addAll(readCancellations());
         }
         for (Cancellation cancellation : cancellations) {
@@ -161,9 +237,29 @@ public final class PendingCancellations implements AutoCloseable {
         return Optional.of(new Cancellation(new QueryId(queryId), row.getString(2), row.getString(3)));
     }
 
-    private void deliverCancellations() throws InterruptedException {
+    private void renewRegistration() {
+        if (nextRegistration.hasPassed()) {
+            registeredExpiryMillis = registrations.renewRegistration();
+            nextRegistration = Deadline.after(REGISTRATION_INTERVAL);
+        }
+    }
+
+    private synchronized void saveCopy() {
+        LocalCopy copy = new LocalCopy(
+                savedCopy.gatewayId(),
+                copyExpiryMillis,
+                Set.copyOf(Arrays.asList(undelivered.values().toArray(new Cancellation[0]))));
+        if (!copy.equals(savedCopy) || !copyFile.exists()) {
+            copyFile.writeValue(copy);
+            savedCopy = copy;
+        }
+    }
+
+    private void copyCancellations() {
+        long expiryMillis = registeredExpiryMillis;
+        List<Cancellation> stored;
         try {
-            readCancellations().forEach(cancellation -> undelivered.put(cancellation.queryId(), cancellation));
+            stored = readCancellations();
             storeOutageDeadline = null;
         } catch (StoreUnavailableException e) {
             if (storeOutageDeadline == null) {
@@ -171,6 +267,15 @@ public final class PendingCancellations implements AutoCloseable {
             }
             throw e;
         }
+        stored.forEach(cancellation -> undelivered.put(cancellation.queryId(), cancellation));
+        copyExpiryMillis = expiryMillis;
+        saveCopy();
+        if (!stored.isEmpty()) {
+            registrations.incrementCopyCount();
+        }
+    }
+
+    private void deliverCancellations() throws InterruptedException {
         for (Cancellation cancellation : undelivered.values().toArray(new Cancellation[0])) {
             if (deliverCancellation(cancellation)) {
                 undelivered.remove(cancellation.queryId(), cancellation);
@@ -198,8 +303,20 @@ public final class PendingCancellations implements AutoCloseable {
         }
     }
 
+    /** During an outage of the store the registration stays, so that commits go on after a restart. */
     @Override
     public void close() {
-        task.stop();
+        deliveryTask.stop();
+        storeTasks.forEach(PeriodicTask::stop);
+        storeTasks.forEach(PeriodicTask::close);
+        if (storeOutageDeadline == null) {
+            try {
+                copyExpiryMillis = 0;
+                saveCopy();
+                registrations.deleteRegistration();
+            } catch (StoreUnavailableException | UncheckedIOException e) {
+                LOG.warn("The gateway's registration stays in the store until it expires", e);
+            }
+        }
     }
 }

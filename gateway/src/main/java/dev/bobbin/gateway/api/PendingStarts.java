@@ -3,6 +3,7 @@ package dev.bobbin.gateway.api;
 import com.google.common.base.Strings;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
+import dev.bobbin.gateway.routing.Dispatcher;
 import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.StoreUnavailableException;
@@ -48,10 +49,13 @@ public final class PendingStarts implements AutoCloseable {
     private final Database database;
     private final SettingsLoader settings;
     private final PendingCancellations cancellations;
+    private final Dispatcher dispatcher;
     private final Set<Start> undelivered = ConcurrentHashMap.newKeySet();
     private final PeriodicTask task;
 
-    public PendingStarts(Database database, SettingsLoader settings, PendingCancellations cancellations) {
+    public PendingStarts(
+            Database database, SettingsLoader settings, PendingCancellations cancellations, Dispatcher dispatcher) {
+        this.dispatcher = dispatcher;
         this.database = database;
         this.settings = settings;
         this.cancellations = cancellations;
@@ -104,6 +108,10 @@ public final class PendingStarts implements AutoCloseable {
         Optional<Cluster> cluster = settings.findCluster(start.queryId().getClusterId());
         return cluster.isEmpty()
                 || (cancellations.deliverBeforePoll(start.queryId())
+                        && dispatcher.admitStart(
+                                cluster.get(),
+                                start.queryId(),
+                                start.createRequest().headers())
                         && cluster.get()
                                 .getLeader()
                                 .sendOnce(start.createRequest(), Deadline.after(REQUEST_TIMEOUT))

@@ -18,6 +18,7 @@ import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.StatementResponse;
+import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** Runs the calls of {@link RuntimeProcedure} that name another query. */
@@ -52,7 +53,8 @@ public final class ProcedureCalls {
      */
     DispatchResult killQuery(ClientStatement statement, QueryId target) throws InterruptedException {
         if (!target.getClusterId().equals(ClusterDefinition.GATEWAY_ID)) {
-            DispatchResult result = dispatcher.dispatch(statement, () -> true);
+            DispatchResult result =
+                    dispatcher.dispatch(dispatcher.selectRoute(statement), () -> Optional.of(statement));
             if (!(result instanceof DispatchResult.Answered answered
                     && answered.reply().headers().contains(ProtocolHeaders.CLUSTER_REFUSAL))) {
                 return result;

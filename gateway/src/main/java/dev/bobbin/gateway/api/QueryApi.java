@@ -11,7 +11,7 @@ import dev.bobbin.gateway.history.HistoryFilter;
 import dev.bobbin.gateway.history.QueryHistory;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueOutcome;
-import dev.bobbin.gateway.queue.QueuedQuery;
+import dev.bobbin.gateway.queue.QueuedQueryHandle;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.SearchText;
 import dev.bobbin.http.HttpCall;
@@ -131,7 +131,7 @@ public final class QueryApi {
             QueryId queryId, Principal principal, Failure failure, Function<QueryId, OutgoingRequest> requestFactory)
             throws InterruptedException {
         QueryId target = queryId;
-        Optional<QueuedQuery> queued =
+        Optional<QueuedQueryHandle> queued =
                 queryId.getClusterId().equals(ClusterDefinition.GATEWAY_ID) ? queue.find(queryId) : Optional.empty();
         if (queued.isPresent()) {
             principal.requireAccess(queryId, queued.get().getUser());

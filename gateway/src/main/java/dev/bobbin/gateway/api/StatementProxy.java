@@ -1,12 +1,13 @@
 package dev.bobbin.gateway.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
@@ -15,11 +16,13 @@ import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.queue.QueuedQuery;
+import dev.bobbin.gateway.queue.QueuedQueryHandle;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
 import dev.bobbin.gateway.routing.Dispatcher;
 import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.routing.SettingsLoader;
+import dev.bobbin.gateway.routing.StatementRoute;
 import dev.bobbin.gateway.security.Authenticator;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.StoreUnavailableException;
@@ -37,21 +40,25 @@ import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.http.protocol.SubmissionTokens;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Trino client protocol in front of the clusters. Stock clients fail after less than a second of errors, so while a cluster
  * has no leader a poll is held and then answered with no rows and the same {@code nextUri}.
  */
 public final class StatementProxy {
-    /** With the last attempt's timeout, this stays below the clients' socket timeout of 30 s. */
+    /** Below the clients' socket timeout of 30 s. */
+    private static final Duration POST_TIMEOUT = Duration.ofSeconds(27);
+
+    private static final long UNKNOWN_BODY_BYTES = 1 << 20;
+
+    /** No attempt to submit a statement begins after this time. */
     private static final Duration MAX_POST_HOLD_TIME = Duration.ofSeconds(18);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
@@ -68,6 +75,10 @@ public final class StatementProxy {
     private final Duration holdTime;
     private final Duration failoverTimeout;
     private final Counter heldPolls;
+
+    /** A statement is copied several times on its way to a cluster or to the store. */
+    private final SubmissionMemory submissionMemory =
+            new SubmissionMemory(Runtime.getRuntime().maxMemory() / 16);
 
     public StatementProxy(
             Configuration configuration,
@@ -100,12 +111,13 @@ public final class StatementProxy {
         routes.add(
                 "GET",
                 QueuedQuery.PATH,
-                call -> holdWhileStoreIsDown(call, _ -> queue.poll(getQueuedQuery(call), MAX_POLL_WAIT)));
+                call -> holdWhileStoreIsDown(
+                        call, _ -> queue.poll(getQueuedQuery(call, call.getPathParameter("slug")), MAX_POLL_WAIT)));
         routes.add("HEAD", QueuedQuery.PATH, this::acknowledgeHeartbeat);
         routes.add(
                 "DELETE",
                 QueuedQuery.PATH,
-                call -> holdWhileStoreIsDown(call, _ -> cancelQueued(call, createSlugCheck(call))));
+                call -> holdWhileStoreIsDown(call, _ -> cancelQueued(call, call.getPathParameter("slug"))));
         routes.add("GET", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::attachQuery));
         routes.add("HEAD", StatementResponse.ATTACH_PATH, this::acknowledgeHeartbeat);
         routes.add("DELETE", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::cancelAttached));
@@ -120,23 +132,53 @@ public final class StatementProxy {
 
     private HttpReply postStatement(HttpCall call) throws InterruptedException {
         Principal principal = authenticator.authenticate(call);
+        Deadline finalDeadline = Deadline.after(MAX_POST_HOLD_TIME);
+        long contentLength = call.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
+        long sizeBytes = contentLength < 0 ? UNKNOWN_BODY_BYTES : contentLength;
+        if (!submissionMemory.reserveBytes(principal.user(), sizeBytes, finalDeadline)) {
+            call.discardBody();
+            return StatementResponse.refuse(
+                    getBaseUri(call),
+                    Failure.of(
+                            StandardErrorCode.QUERY_QUEUE_FULL,
+                            "The gateway had no memory for a statement of %d bytes within %d s. Submit fewer large statements at once"
+                                    .formatted(sizeBytes, MAX_POST_HOLD_TIME.toSeconds())));
+        }
+        try {
+            // The time of the upload does not count, because the client's timeout begins after it.
+            Duration memoryWait = MAX_POST_HOLD_TIME.minus(finalDeadline.getRemaining());
+            return submitBody(call, principal, memoryWait);
+        } finally {
+            submissionMemory.releaseBytes(principal.user(), sizeBytes);
+        }
+    }
+
+    private HttpReply submitBody(HttpCall call, Principal principal, Duration elapsed) throws InterruptedException {
         String sql = call.readBody();
         try {
             ClientStatement statement =
                     ClientStatement.create(sql, getBaseUri(call), principal.applySessionUser(call.getHeaders()));
-            return submitStatement(RuntimeProcedure.SUBMIT_QUERY
+            ClientStatement submitted = RuntimeProcedure.SUBMIT_QUERY
                     .findArgument(sql, statement.session().preparedStatements())
                     .map(statement::createSubmission)
-                    .orElse(statement));
+                    .orElse(statement);
+            Deadline finalDeadline = Deadline.after(MAX_POST_HOLD_TIME.minus(elapsed));
+            // The timeouts of several calls to a paused store add up. A late registration is never polled, so it never
+            // starts.
+            return Deadline.after(POST_TIMEOUT.minus(elapsed))
+                    .awaitResult(() -> submitStatement(submitted, finalDeadline))
+                    .orElseGet(() -> HttpReply.ofText(
+                            HttpStatus.SERVICE_UNAVAILABLE_503,
+                            "Neither a cluster nor the store has taken the query within %d s"
+                                    .formatted(POST_TIMEOUT.toSeconds())));
         } catch (BobbinException e) {
             return StatementResponse.refuse(getBaseUri(call), e.getFailure());
         }
     }
 
     /** A statement waits here for a short failover, which keeps it off the store, and otherwise goes to the queue. */
-    private HttpReply submitStatement(ClientStatement statement) throws InterruptedException {
-        Deadline queueDeadline = Deadline.after(holdTime);
-        Deadline finalDeadline = Deadline.after(MAX_POST_HOLD_TIME);
+    private HttpReply submitStatement(ClientStatement statement, Deadline finalDeadline) throws InterruptedException {
+        Deadline queueDeadline = Deadline.after(Comparators.min(holdTime, finalDeadline.getRemaining()));
         while (true) {
             try {
                 DispatchResult result = attemptDispatch(statement);
@@ -144,7 +186,7 @@ public final class StatementProxy {
                     return relay(answered.reply());
                 }
                 if (result instanceof DispatchResult.Deferred deferred
-                        && (!deferred.outage() || queueDeadline.hasPassed())) {
+                        && (!deferred.outage() || queueDeadline.hasPassed() || submissionMemory.hasWaiters())) {
                     return queue.enqueue(statement, deferred.reason());
                 }
             } catch (StoreUnavailableException e) {
@@ -170,20 +212,32 @@ public final class StatementProxy {
         if (attachedId.isPresent()) {
             return procedures.attachQuery(statement, attachedId.get());
         }
-        if (settings.isStoreAvailable() && queue.hasPrecedingQuery(statement)) {
+        StatementRoute route = dispatcher.selectRoute(statement);
+        if (settings.isStoreAvailable() && queue.hasPrecedingQuery(route)) {
             return new DispatchResult.Deferred(QueryQueue.PRECEDING_QUERIES_REASON, false);
         }
-        return dispatcher.dispatch(statement, () -> true);
+        return dispatcher.dispatch(route, () -> Optional.of(statement));
     }
 
     private HttpReply getPage(HttpCall call) throws InterruptedException {
         OutgoingRequest request = createRequest(call);
         Cluster cluster = getOwner(call.getQueryId());
         Optional<HttpReply> reply = cluster.getLeader()
-                .send(request, Deadline.after(holdTime), () -> cancellations.deliverBeforePoll(call.getQueryId()));
+                .send(
+                        request,
+                        Deadline.after(holdTime),
+                        () -> cancellations.deliverBeforePoll(call.getQueryId())
+                                && dispatcher.admitStart(cluster, call.getQueryId(), request.headers()));
         if (reply.isEmpty()) {
             if (call.getPath().endsWith("/0")) {
                 starts.addStart(cluster, call.getQueryId(), request.headers());
+            }
+            if (cluster.getLiveQueries().isStartBlocked(call.getQueryId())
+                    && cluster.getLeader().findReport().isPresent()) {
+                StatementResponse response = new StatementResponse(getBaseUri(call), call.getQueryId(), "QUEUED");
+                response.getStatistics()
+                        .put("waitReason", "The user or the cluster has reached its limit of live queries");
+                return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
             }
             return createHoldReply(
                     call,
@@ -212,10 +266,12 @@ public final class StatementProxy {
     }
 
     private HttpReply attachQueued(HttpCall call) throws InterruptedException {
-        QueuedQuery query = getQueuedQuery(call, _ -> true);
+        QueuedQueryHandle query = getQueuedQuery(call, null);
         Optional<QueueOutcome> outcome = queue.awaitOutcome(query, MAX_POLL_WAIT);
         if (outcome.isEmpty()) {
-            return queue.createWaitResponse(query).continueAt(getBaseUri(call) + getPathAndQuery(call));
+            return queue.failAfterStoreOutage(query, false)
+                    .orElseGet(
+                            () -> queue.createWaitResponse(query).continueAt(getBaseUri(call) + getPathAndQuery(call)));
         }
         QueryId clusterQueryId = outcome.get().clusterQueryId();
         return clusterQueryId == null
@@ -249,7 +305,7 @@ public final class StatementProxy {
 
     private HttpReply cancelAttached(HttpCall call) throws InterruptedException {
         if (hasQueueId(call)) {
-            return cancelQueued(call, _ -> true);
+            return cancelQueued(call, null);
         }
         Principal principal = authenticator.authenticate(call);
         QueryId queryId = call.getQueryId();
@@ -260,13 +316,13 @@ public final class StatementProxy {
     }
 
     /** Java clients ignore the status of a cancellation, so one that the store fails is repeated here. */
-    private HttpReply cancelQueued(HttpCall call, Predicate<QueuedQuery> condition) throws InterruptedException {
+    private HttpReply cancelQueued(HttpCall call, @Nullable String slug) throws InterruptedException {
         Principal principal = authenticator.authenticate(call);
         Optional<QueueOutcome> registration;
         try {
-            registration = queue.failIfWaiting(getQueuedQuery(call, condition), QueryQueue.CANCELLATION);
+            registration = queue.failIfWaiting(getQueuedQuery(call, slug), QueryQueue.CANCELLATION);
         } catch (StoreUnavailableException e) {
-            queue.deferCancellation(call.getQueryId(), condition.and(query -> principal.hasAccess(query.getUser())));
+            queue.deferCancellation(call.getQueryId(), slug, principal.admin() ? null : principal.user());
             throw e;
         }
         if (registration.isEmpty()) {
@@ -299,10 +355,14 @@ public final class StatementProxy {
             return endpoint.handle(call);
         } catch (StoreUnavailableException e) {
             Thread.sleep(MAX_POLL_WAIT);
-            String reason = "The gateway's store is unavailable";
+            String reason = QueryQueue.STORE_OUTAGE_REASON;
             return switch (call.getMethod()) {
                 case "GET" ->
-                    createHoldReply(call, settings.getAge(), GatewayErrorCode.GATEWAY_STORE_UNAVAILABLE, reason);
+                    createHoldReply(
+                            call,
+                            Comparators.max(settings.getAge(), queue.getStoreOutageDuration()),
+                            GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
+                            reason);
                 case "HEAD" -> HttpReply.ofStatus(HttpStatus.OK_200);
                 default -> HttpReply.ofText(HttpStatus.SERVICE_UNAVAILABLE_503, reason);
             };
@@ -322,20 +382,11 @@ public final class StatementProxy {
         return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
     }
 
-    private QueuedQuery getQueuedQuery(HttpCall call) throws InterruptedException {
-        return getQueuedQuery(call, createSlugCheck(call));
-    }
-
-    private static Predicate<QueuedQuery> createSlugCheck(HttpCall call) {
-        byte[] slug = call.getPathParameter("slug").getBytes(UTF_8);
-        return query -> MessageDigest.isEqual(query.slug().getBytes(UTF_8), slug);
-    }
-
-    private QueuedQuery getQueuedQuery(HttpCall call, Predicate<QueuedQuery> condition) throws InterruptedException {
+    private QueuedQueryHandle getQueuedQuery(HttpCall call, @Nullable String slug) throws InterruptedException {
         Principal principal = authenticator.authenticate(call);
         QueryId queryId = call.getQueryId();
-        QueuedQuery query = queue.find(queryId)
-                .filter(condition)
+        QueuedQueryHandle query = queue.find(queryId)
+                .filter(candidate -> candidate.matchesSlug(slug))
                 .orElseThrow(() -> new HttpStatusException(
                         HttpStatus.NOT_FOUND_404, "Query " + queryId + " is unknown or has expired"));
         principal.requireAccess(queryId, query.getUser());

@@ -3,18 +3,20 @@ package dev.bobbin.gateway.cluster;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
-import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.InternalHttpClient;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.QueryListing;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -37,6 +39,8 @@ public final class Cluster implements AutoCloseable {
     private static final Duration LEADER_DISCOVERY_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration FIRST_LISTING_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final int LISTING_PAGE_BYTES = 16 << 20;
 
     /** Whether a cluster takes new queries. */
     public enum State {
@@ -166,33 +170,53 @@ public final class Cluster implements AutoCloseable {
         boolean needsAllQueries =
                 report.get().term() != listedTerm || (unreadResultsUnknown && definition.isDraining());
         long since = needsAllQueries ? 0 : endedSinceEpochMillis;
-        Optional<HttpReply> reply = leader.sendOnce(
-                OutgoingRequest.of("GET", CoordinatorPaths.QUERIES + "?endedSince=" + since),
-                Deadline.after(MAX_LISTING_AGE));
-        if (reply.isEmpty()) {
-            return;
-        }
-        if (reply.get().status() != HttpStatus.OK_200) {
-            throw new IllegalStateException("Listing returned status "
-                    + reply.get().status() + ": " + reply.get().getText());
-        }
-        QueryListing listing = reply.get().parseJson(QueryListing.class);
         Map<QueryId, String> states = new HashMap<>();
-        for (QuerySummary query : listing.queries()) {
-            states.put(query.queryId(), query.state());
-            if (!query.state().equals(listedStates.get(query.queryId()))) {
-                stateListener.accept(query);
+        List<QuerySummary> live = new ArrayList<>();
+        Set<QueryId> blockingIds = new HashSet<>();
+        long listingEpochMillis = Long.MAX_VALUE;
+        QueryListing listing = null;
+        do {
+            listing = fetchListingPage(since, listing == null ? null : listing.continueAfter())
+                    .orElse(null);
+            if (listing == null) {
+                return;
             }
-        }
+            for (QuerySummary query : listing.queries()) {
+                states.put(query.queryId(), query.state());
+                if (!query.state().equals(listedStates.get(query.queryId()))) {
+                    stateListener.accept(query);
+                }
+                if (query.isLive()) {
+                    live.add(query);
+                }
+            }
+            blockingIds.addAll(listing.listBlockingQueryIds());
+            listingEpochMillis = Math.min(listingEpochMillis, listing.epochMillis());
+        } while (listing.continueAfter() != null);
         unreadResultsUnknown = listing.unreadQueryIds() == null;
-        listedBlockingIds = listing.listBlockingQueryIds();
-        liveQueries.replaceAll(listing.queries(), requestNanoTime);
+        listedBlockingIds = List.copyOf(blockingIds);
+        liveQueries.replaceAll(live, requestNanoTime);
         firstListing.countDown();
         listedStates = states;
         listedTerm = report.get().term();
-        endedSinceEpochMillis = listing.epochMillis() - LISTING_OVERLAP.toMillis();
+        endedSinceEpochMillis = listingEpochMillis - LISTING_OVERLAP.toMillis();
         listingRequestEpochMillis = requestEpochMillis;
         synchronizeDrain(listing.draining());
+    }
+
+    /** Returns empty if no leader answers. */
+    private Optional<QueryListing> fetchListingPage(long endedSince, @Nullable QueryId after)
+            throws InterruptedException {
+        String path = CoordinatorPaths.QUERIES + "?endedSince=" + endedSince + "&pageBytes=" + LISTING_PAGE_BYTES
+                + (after == null ? "" : "&after=" + after);
+        return leader.sendOnce(OutgoingRequest.of("GET", path), Deadline.after(MAX_LISTING_AGE))
+                .map(reply -> {
+                    if (reply.status() != HttpStatus.OK_200) {
+                        throw new IllegalStateException(
+                                "Listing returned status " + reply.status() + ": " + reply.getText());
+                    }
+                    return reply.parseJson(QueryListing.class);
+                });
     }
 
     /** @param clusterDraining null if the cluster's release does not log drains */

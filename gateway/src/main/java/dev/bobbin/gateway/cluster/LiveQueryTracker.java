@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,15 @@ public final class LiveQueryTracker {
             .expireAfterWrite(Duration.ofMillis(MAX_UNPOLLED_MILLIS))
             .build();
 
+    /** The users of the inactive registrations whose first poll waits for a limit. */
+    private final Cache<QueryId, String> blockedStarts = Caffeine.newBuilder()
+            .expireAfterWrite(Duration.ofMillis(MAX_UNPOLLED_MILLIS))
+            .build();
+
+    /** The times of the admitted first polls. Each counts until a listing would show the query's start. */
+    @GuardedBy("this")
+    private final Map<QueryId, Long> startNanoTimes = new HashMap<>();
+
     public synchronized void add(QuerySummary query) {
         if (query.elapsedMillis() < MAX_UNPOLLED_MILLIS) {
             recentRegistrations.put(query.queryId(), true);
@@ -43,6 +53,7 @@ public final class LiveQueryTracker {
 
     public synchronized void remove(QueryId queryId) {
         queries.remove(queryId);
+        blockedStarts.invalidate(queryId);
         localChanges.put(queryId, new LocalChange(null, System.nanoTime()));
     }
 
@@ -54,6 +65,10 @@ public final class LiveQueryTracker {
             }
         }
         localChanges.values().removeIf(change -> change.nanoTime() - requestNanoTime < 0);
+        startNanoTimes
+                .values()
+                .removeIf(
+                        nanoTime -> Duration.ofNanos(requestNanoTime - nanoTime).toMillis() > MAX_UNPOLLED_MILLIS);
         localChanges.forEach((queryId, change) -> queries.compute(queryId, (_, _) -> change.query()));
     }
 
@@ -65,10 +80,38 @@ public final class LiveQueryTracker {
     public synchronized long countActive(Predicate<String> users) {
         return queries.values().stream()
                 .filter(query -> users.test(query.user()))
-                .filter(query -> !QuerySummary.UNPOLLED_REASON.equals(query.waitReason())
-                        || query.elapsedMillis() < MAX_UNPOLLED_MILLIS
-                        || recentRegistrations.getIfPresent(query.queryId()) != null)
+                .filter(this::isActive)
                 .count();
+    }
+
+    public synchronized boolean isActive(QuerySummary query) {
+        return !QuerySummary.UNPOLLED_REASON.equals(query.waitReason())
+                || query.elapsedMillis() < MAX_UNPOLLED_MILLIS
+                || recentRegistrations.getIfPresent(query.queryId()) != null
+                || startNanoTimes.containsKey(query.queryId());
+    }
+
+    /** Returns the query if the latest listing shows that it has not started. */
+    public synchronized Optional<QuerySummary> findUnpolled(QueryId queryId) {
+        return Optional.ofNullable(queries.get(queryId))
+                .filter(query -> QuerySummary.UNPOLLED_REASON.equals(query.waitReason()));
+    }
+
+    public synchronized void recordStart(QueryId queryId) {
+        blockedStarts.invalidate(queryId);
+        startNanoTimes.put(queryId, System.nanoTime());
+    }
+
+    public void recordBlockedStart(QuerySummary query) {
+        blockedStarts.put(query.queryId(), query.user());
+    }
+
+    public boolean isStartBlocked(QueryId queryId) {
+        return blockedStarts.getIfPresent(queryId) != null;
+    }
+
+    public long countBlockedStarts(Predicate<String> users) {
+        return blockedStarts.asMap().values().stream().filter(users).count();
     }
 
     public synchronized boolean contains(QueryId queryId) {

@@ -36,6 +36,10 @@ public final class GatewayConfig {
             "2000",
             0,
             "Queries that may wait in the gateways for a cluster or for their user's limit.");
+    public static final ConfigKey<Long> QUEUE_MAX_SIZE = ConfigKey.ofSize(
+            "gateway.queue.max-size",
+            "1GB",
+            "Total size of the waiting queries' text and headers in the store. One user may take half.");
     public static final ConfigKey<Duration> QUEUE_TIMEOUT =
             ConfigKey.ofDuration("gateway.queue.timeout", "1h", "How long a query may wait in the gateways.");
     public static final ConfigKey<Duration> HISTORY_RETENTION = ConfigKey.ofDuration(
@@ -79,6 +83,7 @@ public final class GatewayConfig {
             FAILOVER_TIMEOUT,
             DRAIN_TIMEOUT,
             QUEUE_CAPACITY,
+            QUEUE_MAX_SIZE,
             QUEUE_TIMEOUT,
             HISTORY_RETENTION,
             STORE_URL,

@@ -9,9 +9,12 @@ public enum GatewayErrorCode implements ErrorCode {
     CLUSTER_NOT_FOUND(1, ErrorType.USER_ERROR),
     ROUTING_GROUP_NOT_FOUND(2, ErrorType.USER_ERROR),
     GATEWAY_QUEUE_TIMEOUT(3, ErrorType.INSUFFICIENT_RESOURCES),
+    /** The statement has not started, and never will. */
     GATEWAY_STORE_UNAVAILABLE(4, ErrorType.EXTERNAL),
     /** Only in the history: the query expired in its cluster before a gateway saw how it ended. */
-    QUERY_OUTCOME_UNKNOWN(5, ErrorType.INTERNAL_ERROR);
+    QUERY_OUTCOME_UNKNOWN(5, ErrorType.INTERNAL_ERROR),
+    /** The store is unavailable, and the statement may have started or may still start. A coordinator has the same name. */
+    COMMIT_OUTCOME_UNKNOWN(6, ErrorType.EXTERNAL);
 
     private static final int FIRST_NUMBER = 0x7000_9000;
 

@@ -10,20 +10,35 @@ import java.util.List;
 public final class HistoryBuffer {
     private static final int CAPACITY = 50_000;
 
+    private final long maxBytes;
+
+    @GuardedBy("this")
+    private long sizeBytes;
+
     @GuardedBy("this")
     private final LinkedHashMap<QueryId, QuerySummary> queries = new LinkedHashMap<>();
 
     @GuardedBy("this")
     private long droppedCount;
 
+    public HistoryBuffer() {
+        this(Runtime.getRuntime().maxMemory() / 4);
+    }
+
+    HistoryBuffer(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
     public synchronized void add(QuerySummary query) {
-        queries.merge(
+        QuerySummary replaced = queries.get(query.queryId());
+        QuerySummary merged = queries.merge(
                 query.queryId(),
                 query,
                 (previous, next) ->
                         Finality.of(previous) == Finality.ENDED ? previous : Finality.selectLatest(next, previous));
-        if (queries.size() > CAPACITY) {
-            queries.pollFirstEntry();
+        sizeBytes += merged.estimateSizeBytes() - (replaced == null ? 0 : replaced.estimateSizeBytes());
+        while (queries.size() > CAPACITY || sizeBytes > maxBytes) {
+            sizeBytes -= queries.pollFirstEntry().getValue().estimateSizeBytes();
             droppedCount++;
         }
     }
@@ -38,7 +53,11 @@ public final class HistoryBuffer {
 
     /** Removes the states that have not been superseded meanwhile. */
     synchronized void removeSaved(List<QuerySummary> saved) {
-        saved.forEach(query -> queries.remove(query.queryId(), query));
+        for (QuerySummary query : saved) {
+            if (queries.remove(query.queryId(), query)) {
+                sizeBytes -= query.estimateSizeBytes();
+            }
+        }
     }
 
     public synchronized int getSize() {

@@ -1,8 +1,11 @@
 package dev.bobbin.gateway.queue;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Stopwatch;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -15,6 +18,7 @@ import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
 import dev.bobbin.gateway.routing.Dispatcher;
+import dev.bobbin.gateway.routing.StatementRoute;
 import dev.bobbin.gateway.store.CorruptRecordException;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
@@ -36,8 +40,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,26 +57,32 @@ public final class QueryQueue implements AutoCloseable {
     private static final Duration OUTCOME_RETENTION = Duration.ofMinutes(15);
     private static final Duration CLEANUP_INTERVAL = Duration.ofMinutes(1);
     private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
+    /** Time for every gateway to reconnect to the store after an outage, and to apply its deferred cancellations. */
+    private static final Duration START_DELAY_AFTER_OUTAGE = Duration.ofSeconds(10);
+
+    public static final String STORE_OUTAGE_REASON = "The gateway's store is unavailable";
     public static final String PRECEDING_QUERIES_REASON = "Earlier queries are waiting in the gateway";
     public static final Failure CANCELLATION = Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled");
 
-    private record DeferredCancellation(QueryId queryId, Predicate<QueuedQuery> authorization) {}
-
-    private record Entry(QueuedQuery query, CountDownLatch resolved, AtomicReference<String> waitReason) {}
+    private record Entry(QueuedQueryHandle query, CountDownLatch resolved, AtomicReference<String> waitReason) {}
 
     private final QueueStore store;
     private final Dispatcher dispatcher;
     private final ClusterRegistry clusters;
     private final int capacity;
+    private final long maxBytes;
     private final Duration timeout;
+    private final Duration failoverTimeout;
+    private final DeferredRequests deferredRequests;
     private final Map<QueryId, Entry> entries = new ConcurrentHashMap<>();
-
-    // The requests of clients that arrived while the store was unavailable.
-    private final Set<QueryId> deferredStarts = ConcurrentHashMap.newKeySet();
-    private final Set<DeferredCancellation> deferredCancellations = ConcurrentHashMap.newKeySet();
 
     private final PeriodicTask dispatchTask;
     private Deadline nextCleanup = Deadline.after(CLEANUP_INTERVAL);
+
+    private Deadline startDeadline = Deadline.after(Duration.ZERO);
+
+    /** Null unless the store has failed the latest dispatch pass. */
+    private volatile @Nullable Stopwatch storeOutage;
 
     public QueryQueue(Configuration configuration, QueueStore store, Dispatcher dispatcher, ClusterRegistry clusters) {
         this.store = store;
@@ -79,17 +90,26 @@ public final class QueryQueue implements AutoCloseable {
         this.clusters = clusters;
         capacity = configuration.get(GatewayConfig.QUEUE_CAPACITY);
         timeout = configuration.get(GatewayConfig.QUEUE_TIMEOUT);
-        dispatchTask = new PeriodicTask("dispatch-queue", DISPATCH_INTERVAL, this::dispatchAll).start();
+        maxBytes = configuration.get(GatewayConfig.QUEUE_MAX_SIZE);
+        failoverTimeout = configuration.get(GatewayConfig.FAILOVER_TIMEOUT);
+        deferredRequests = new DeferredRequests(configuration.get(NodeConfig.DATA_DIRECTORY), capacity);
+        dispatchTask = new PeriodicTask("dispatch-queue", DISPATCH_INTERVAL, this::runDispatchPass).start();
     }
 
     /** Saves the statement, and returns the response that tells the client to poll. */
     public HttpReply enqueue(ClientStatement statement, String waitReason) {
-        QueuedQuery query = QueuedQuery.create(statement);
-        if (!store.insert(query, capacity)) {
+        QueuedQuery stored = QueuedQuery.create(statement);
+        QueuedQueryHandle query = createHandle(stored);
+        if (!store.insert(stored, capacity, maxBytes)) {
             throw new BobbinException(
                     StandardErrorCode.QUERY_QUEUE_FULL,
-                    "%s, and the gateway's queue is full (%s=%d)"
-                            .formatted(waitReason, GatewayConfig.QUEUE_CAPACITY.name(), capacity));
+                    "%s, and the gateway's queue is full (%s=%d; %s=%d bytes, of which a user may take half)"
+                            .formatted(
+                                    waitReason,
+                                    GatewayConfig.QUEUE_CAPACITY.name(),
+                                    capacity,
+                                    GatewayConfig.QUEUE_MAX_SIZE.name(),
+                                    maxBytes));
         }
         LOG.info("Query {} of user {} waits: {}", query.queryId(), query.getUser(), waitReason);
         trackQuery(query).waitReason().set(waitReason);
@@ -99,23 +119,63 @@ public final class QueryQueue implements AutoCloseable {
 
     /**
      * Returns whether a new statement would overtake a waiting one: one of the same user and routing group, or one of the
-     * same group that waits for a cluster rather than for its user's limit.
+     * same group that waits for a cluster rather than for its user's limit. While the store fails, no waiting one can leave.
      */
-    public boolean hasPrecedingQuery(ClientStatement statement) {
-        if (entries.isEmpty() || Dispatcher.findRequiredClusterId(statement).isPresent()) {
-            return false;
-        }
-        String group = dispatcher.selectGroup(statement);
-        return entries.values().stream()
-                .map(Entry::query)
-                .filter(query -> dispatcher.selectGroup(query.statement()).equals(group))
-                .map(QueuedQuery::getUser)
-                .distinct()
-                .anyMatch(user -> user.equals(statement.session().user()) || !dispatcher.isAtLimit(user));
+    public boolean hasPrecedingQuery(StatementRoute route) {
+        return storeOutage == null
+                && route.requiredClusterId() == null
+                && entries.values().stream()
+                        .map(entry -> entry.query().route())
+                        .filter(waiting -> waiting.group().equals(route.group()))
+                        .map(StatementRoute::user)
+                        .distinct()
+                        .anyMatch(user -> user.equals(route.user()) || !dispatcher.isAtLimit(user));
     }
 
-    public Optional<QueuedQuery> find(QueryId queryId) {
-        return Optional.ofNullable(entries.get(queryId)).map(Entry::query).or(() -> store.find(queryId));
+    public Optional<QueuedQueryHandle> find(QueryId queryId) {
+        return Optional.ofNullable(entries.get(queryId)).map(Entry::query).or(() -> loadHandle(queryId));
+    }
+
+    private Optional<QueuedQueryHandle> loadHandle(QueryId queryId) {
+        return store.find(queryId).map(this::createHandle);
+    }
+
+    private QueuedQueryHandle createHandle(QueuedQuery query) {
+        return query.createHandle(dispatcher.selectRoute(query.statement()));
+    }
+
+    /** Returns how long the store has failed every dispatch pass, by its reads or by its writes. */
+    public Duration getStoreOutageDuration() {
+        Stopwatch outage = storeOutage;
+        return outage == null ? Duration.ZERO : outage.elapsed();
+    }
+
+    /**
+     * Returns the error for a client whose query has waited too long for the store.
+     *
+     * @param needsClient whether the query starts only if this client polls it again
+     */
+    public Optional<HttpReply> failAfterStoreOutage(QueuedQueryHandle query, boolean needsClient) {
+        Duration outage = getStoreOutageDuration();
+        if (outage.compareTo(failoverTimeout) <= 0
+                || (!needsClient && query.getAge().compareTo(timeout) <= 0)) {
+            return Optional.empty();
+        }
+        String message = "%s: the outage of %d s exceeds %s"
+                .formatted(STORE_OUTAGE_REASON, outage.toSeconds(), GatewayConfig.FAILOVER_TIMEOUT.name());
+        if (!needsClient) {
+            return Optional.of(createFailureReply(
+                    query,
+                    Failure.of(
+                            GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
+                            message + ". The outcome is unknown: another gateway may have started the statement")));
+        }
+        deferCancellation(query.queryId(), null, null);
+        return Optional.of(createFailureReply(query, Failure.of(GatewayErrorCode.GATEWAY_STORE_UNAVAILABLE, message)));
+    }
+
+    private static HttpReply createFailureReply(QueuedQueryHandle query, Failure failure) {
+        return new StatementResponse(query.baseUri(), query.queryId(), "FAILED").fail(failure);
     }
 
     public Optional<QueueOutcome> findOutcome(QueryId queryId) {
@@ -123,22 +183,23 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     /** Returns the response to a poll: the query's outcome as soon as it has one, or else a wait reply after {@code maxWait}. */
-    public HttpReply poll(QueuedQuery query, Duration maxWait) throws InterruptedException {
-        if (query.isDetached()) {
+    public HttpReply poll(QueuedQueryHandle query, Duration maxWait) throws InterruptedException {
+        if (query.detached()) {
             try {
                 store.requestStart(query.queryId());
             } catch (StoreUnavailableException e) {
                 // The poll must not fail, because an earlier one may have stored the request.
-                deferredStarts.add(query.queryId());
+                deferredRequests.addStart(query.queryId());
             }
         }
         return awaitOutcome(query, maxWait)
                 .map(QueueOutcome::toReply)
+                .or(() -> failAfterStoreOutage(query, !query.detached()))
                 .orElseGet(() -> createWaitResponse(query).continueAt(query.getPollUri()));
     }
 
     /** Returns empty if the query still waits after {@code maxWait}. */
-    public Optional<QueueOutcome> awaitOutcome(QueuedQuery query, Duration maxWait) throws InterruptedException {
+    public Optional<QueueOutcome> awaitOutcome(QueuedQueryHandle query, Duration maxWait) throws InterruptedException {
         Entry entry = entries.get(query.queryId());
         if (entry == null) {
             Optional<QueueOutcome> outcome = store.findOutcome(query.queryId());
@@ -152,14 +213,17 @@ public final class QueryQueue implements AutoCloseable {
                 : Optional.empty();
     }
 
-    public StatementResponse createWaitResponse(QueuedQuery query) {
+    public StatementResponse createWaitResponse(QueuedQueryHandle query) {
+        if (storeOutage != null) {
+            return query.createWaitResponse(STORE_OUTAGE_REASON);
+        }
         return query.createWaitResponse(Optional.ofNullable(entries.get(query.queryId()))
                 .map(entry -> entry.waitReason().get())
                 .orElse(PRECEDING_QUERIES_REASON));
     }
 
     /** Fails the query if it still waits. Returns its outcome if a cluster has registered it, and empty if it will never run. */
-    public Optional<QueueOutcome> failIfWaiting(QueuedQuery query, Failure failure) {
+    public Optional<QueueOutcome> failIfWaiting(QueuedQueryHandle query, Failure failure) {
         return failQuery(query, failure)
                 ? Optional.empty()
                 : store.findOutcome(query.queryId()).filter(outcome -> outcome.clusterQueryId() != null);
@@ -169,28 +233,28 @@ public final class QueryQueue implements AutoCloseable {
      * Cancels the query when the store is available again, before this gateway dispatches or starts it. The queue's capacity
      * bounds the number of such requests, whose query may not exist.
      */
-    public void deferCancellation(QueryId queryId, Predicate<QueuedQuery> authorization) {
-        if (deferredCancellations.size() < capacity) {
-            deferredCancellations.add(new DeferredCancellation(queryId, authorization));
-        }
+    public void deferCancellation(QueryId queryId, @Nullable String slug, @Nullable String requiredOwner) {
+        DeferredRequests.Cancellation cancellation = new DeferredRequests.Cancellation(queryId, slug, requiredOwner);
+        Entry entry = entries.get(queryId);
+        deferredRequests.addCancellation(cancellation, entry != null && cancellation.isAuthorized(entry.query()));
     }
 
     /** A cancellation of a registered query stays deferred until a leader answers. */
     private void applyDeferredCancellations() throws InterruptedException {
-        for (DeferredCancellation cancellation : List.copyOf(deferredCancellations)) {
+        for (DeferredRequests.Cancellation cancellation : deferredRequests.listCancellations()) {
             try {
                 Optional<QueueOutcome> registration = find(cancellation.queryId())
-                        .filter(cancellation.authorization())
+                        .filter(cancellation::isAuthorized)
                         .flatMap(query -> failIfWaiting(query, CANCELLATION));
                 Optional<Cluster> cluster = registration.flatMap(this::findCluster);
                 if (cluster.isEmpty()
                         || sendToLeader(
                                 cluster.get(), registration.orElseThrow().createCancelRequest())) {
-                    deferredCancellations.remove(cancellation);
+                    deferredRequests.removeCancellation(cancellation);
                 }
             } catch (CorruptRecordException e) {
                 LOG.warn("Dropping the cancellation of query {}", cancellation.queryId(), e);
-                deferredCancellations.remove(cancellation);
+                deferredRequests.removeCancellation(cancellation);
             }
         }
     }
@@ -204,7 +268,7 @@ public final class QueryQueue implements AutoCloseable {
     /** Also finds a query that another gateway has just accepted. */
     public Optional<QuerySummary> findWaiting(QueryId queryId) {
         return Optional.ofNullable(entries.get(queryId))
-                .or(() -> store.find(queryId)
+                .or(() -> loadHandle(queryId)
                         .filter(_ -> store.findOutcome(queryId).isEmpty())
                         .map(this::trackQuery))
                 .map(entry -> entry.query().summarize(entry.waitReason().get()));
@@ -221,7 +285,7 @@ public final class QueryQueue implements AutoCloseable {
         }
     }
 
-    private Entry trackQuery(QueuedQuery query) {
+    private Entry trackQuery(QueuedQueryHandle query) {
         return entries.computeIfAbsent(
                 query.queryId(),
                 _ -> new Entry(query, new CountDownLatch(1), new AtomicReference<>(PRECEDING_QUERIES_REASON)));
@@ -234,6 +298,29 @@ public final class QueryQueue implements AutoCloseable {
         }
     }
 
+    private void runDispatchPass() throws InterruptedException {
+        boolean storeFailed = false;
+        try {
+            dispatchAll();
+        } catch (StoreUnavailableException e) {
+            storeFailed = true;
+            startDeadline = Deadline.after(START_DELAY_AFTER_OUTAGE);
+            throw e;
+        } finally {
+            storeOutage = storeFailed ? requireNonNullElse(storeOutage, Stopwatch.createStarted()) : null;
+        }
+    }
+
+    private Entry refreshRoute(Entry entry) {
+        if (dispatcher.isCurrent(entry.query().route())) {
+            return entry;
+        }
+        QueryId queryId = entry.query().queryId();
+        Entry refreshed = new Entry(loadHandle(queryId).orElse(entry.query()), entry.resolved(), entry.waitReason());
+        entries.replace(queryId, entry, refreshed);
+        return refreshed;
+    }
+
     private void dispatchAll() throws InterruptedException {
         Set<QueryId> resolvedElsewhere = new HashSet<>(entries.keySet());
         List<QueryId> waiting = store.listWaiting();
@@ -242,16 +329,18 @@ public final class QueryQueue implements AutoCloseable {
         applyDeferredCancellations();
         // Capacity that becomes free during this pass must not let a later query overtake an earlier one.
         Map<List<String>, String> waitReasonsByUserAndGroup = new HashMap<>();
-        CorruptRecordException corruption = null;
+        RuntimeException rowFailure = null;
         for (QueryId queryId : waiting) {
             try {
-                Optional<QueuedQuery> query = find(queryId);
+                Optional<QueuedQueryHandle> query = find(queryId);
                 if (query.isPresent()) {
-                    dispatchQuery(trackQuery(query.get()), waitReasonsByUserAndGroup);
+                    dispatchQuery(refreshRoute(trackQuery(query.get())), waitReasonsByUserAndGroup);
                 }
-            } catch (CorruptRecordException e) {
+            } catch (StoreUnavailableException e) {
+                throw e;
+            } catch (RuntimeException e) {
                 // One undecodable row must not block the queries behind it.
-                corruption = e;
+                rowFailure = e;
             }
         }
         startDetachedQueries();
@@ -259,13 +348,13 @@ public final class QueryQueue implements AutoCloseable {
             store.deleteResolvedBefore(System.currentTimeMillis() - OUTCOME_RETENTION.toMillis());
             nextCleanup = Deadline.after(CLEANUP_INTERVAL);
         }
-        if (corruption != null) {
-            throw corruption;
+        if (rowFailure != null) {
+            throw rowFailure;
         }
     }
 
     private void dispatchQuery(Entry entry, Map<List<String>, String> waitReasons) throws InterruptedException {
-        QueuedQuery query = entry.query();
+        QueuedQueryHandle query = entry.query();
         if (query.getAge().compareTo(timeout) > 0) {
             failQuery(
                     query,
@@ -280,29 +369,46 @@ public final class QueryQueue implements AutoCloseable {
         }
         try {
             checkTimeLimit(entry);
-            List<String> key = List.of(
-                    query.getUser(),
-                    dispatcher.selectGroup(query.statement()),
-                    Dispatcher.findRequiredClusterId(query.statement()).orElse(""));
-            String earlierReason = waitReasons.get(key);
+            StatementRoute route = query.route();
+            String clusterId = requireNonNullElse(route.requiredClusterId(), "");
+            List<String> groupKey = List.of(route.group(), clusterId);
+            List<String> userKey = List.of(route.group(), clusterId, route.user());
+            String earlierReason = waitReasons.getOrDefault(userKey, waitReasons.get(groupKey));
             switch (earlierReason == null
-                    ? dispatcher.dispatch(
-                            query.statement(), () -> store.claim(query.queryId(), Dispatcher.REGISTRATION_TIMEOUT))
+                    ? dispatcher.dispatch(route, () -> claimStatement(query.queryId()))
                     : new DispatchResult.Deferred(earlierReason, false)) {
                 case DispatchResult.Deferred deferred -> {
                     entry.waitReason().set(deferred.reason());
-                    waitReasons.put(key, deferred.reason());
+                    waitReasons.put(deferred.wholeGroup() ? groupKey : userKey, deferred.reason());
                 }
                 case DispatchResult.Answered answered -> resolveQuery(query, answered.reply());
             }
         } catch (BobbinException e) {
             failQuery(query, e.getFailure());
+        } catch (StoreUnavailableException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            LOG.error("Cannot dispatch query {}", query.queryId(), e);
+            failQuery(
+                    query,
+                    Failure.of(
+                            StandardErrorCode.GENERIC_INTERNAL_ERROR,
+                            "The gateway cannot dispatch the statement: " + e));
         }
     }
 
+    /** Returns empty if the query has an outcome, or another gateway's claim. */
+    private Optional<ClientStatement> claimStatement(QueryId queryId) {
+        if (!store.claim(queryId, Dispatcher.REGISTRATION_TIMEOUT)) {
+            return Optional.empty();
+        }
+        // The first pass after an outage can be long.
+        storeOutage = null;
+        return store.find(queryId).map(QueuedQuery::statement);
+    }
+
     private static void checkTimeLimit(Entry entry) {
-        Duration limit =
-                SessionProperties.getMaxRunTime(entry.query().statement().session());
+        Duration limit = entry.query().maxRunTime();
         if (entry.query().getAge().compareTo(limit) > 0) {
             throw new BobbinException(
                     StandardErrorCode.EXCEEDED_TIME_LIMIT,
@@ -314,7 +420,7 @@ public final class QueryQueue implements AutoCloseable {
         }
     }
 
-    private void resolveQuery(QueuedQuery query, HttpReply reply) throws InterruptedException {
+    private void resolveQuery(QueuedQueryHandle query, HttpReply reply) throws InterruptedException {
         if (reply.status() != HttpStatus.OK_200) {
             throw new BobbinException(
                     StandardErrorCode.GENERIC_INTERNAL_ERROR,
@@ -340,18 +446,17 @@ public final class QueryQueue implements AutoCloseable {
     private void adoptOutcome(QueryId queryId) {
         Entry entry = entries.get(queryId);
         if (entry != null) {
-            ClientStatement statement = entry.query().statement();
+            QuerySummary summary = entry.query().summary();
             store.findOutcome(queryId)
                     .map(QueueOutcome::clusterQueryId)
                     .ifPresent(id -> clusters.find(id.getClusterId())
-                            .ifPresent(cluster -> cluster.getLiveQueries()
-                                    .add(QuerySummary.ofQueued(id, statement.session(), statement.sql(), null))));
+                            .ifPresent(cluster -> cluster.getLiveQueries().add(summary.withQueryId(id))));
             untrackQuery(queryId);
         }
     }
 
-    private boolean failQuery(QueuedQuery query, Failure failure) {
-        HttpReply reply = new StatementResponse(query.statement().baseUri(), query.queryId(), "FAILED").fail(failure);
+    private boolean failQuery(QueuedQueryHandle query, Failure failure) {
+        HttpReply reply = createFailureReply(query, failure);
         if (!store.setFailure(query.summarize(null).withFailure(failure), new QueueOutcome(reply.getText(), null))) {
             return false;
         }
@@ -370,13 +475,15 @@ public final class QueryQueue implements AutoCloseable {
 
     /** Starts the registered queries that may have lost their client. The request stays in the store until a leader answers. */
     private void startDetachedQueries() throws InterruptedException {
-        for (QueryId queryId : List.copyOf(deferredStarts)) {
+        for (QueryId queryId : deferredRequests.listStarts()) {
             store.requestStart(queryId);
-            deferredStarts.remove(queryId);
+            deferredRequests.removeStart(queryId);
+        }
+        if (!startDeadline.hasPassed()) {
+            return;
         }
         for (QueryId queryId : store.listPendingStarts()) {
-            if (deferredCancellations.stream()
-                    .anyMatch(cancellation -> cancellation.queryId().equals(queryId))) {
+            if (deferredRequests.hasCancellation(queryId)) {
                 continue;
             }
             Optional<QueueOutcome> outcome = store.findOutcome(queryId);
@@ -387,10 +494,12 @@ public final class QueryQueue implements AutoCloseable {
         }
     }
 
-    private static boolean sendStart(Cluster cluster, QueueOutcome outcome) throws InterruptedException {
-        return sendToLeader(
-                cluster,
-                OutgoingRequest.of("POST", CoordinatorPaths.QUERIES + "/" + outcome.clusterQueryId() + "/start"));
+    private boolean sendStart(Cluster cluster, QueueOutcome outcome) throws InterruptedException {
+        return dispatcher.admitStart(cluster, requireNonNull(outcome.clusterQueryId()), HttpFields.EMPTY)
+                && sendToLeader(
+                        cluster,
+                        OutgoingRequest.of(
+                                "POST", CoordinatorPaths.QUERIES + "/" + outcome.clusterQueryId() + "/start"));
     }
 
     /** Returns whether a leader has answered. */

@@ -1,5 +1,7 @@
 package dev.bobbin.gateway.queue;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.history.HistoryStore;
 import dev.bobbin.gateway.store.Database;
@@ -19,13 +21,25 @@ public final class QueueStore {
         this.database = database;
     }
 
-    /** Returns false if {@code capacity} queries are waiting. */
-    public boolean insert(QueuedQuery query, int capacity) {
+    /** Returns false if the waiting queries would exceed {@code capacity} or {@code maxBytes}, or those of the user half of {@code maxBytes}. */
+    public boolean insert(QueuedQuery query, int capacity, long maxBytes) {
+        String json = StoredJson.encode(query);
+        String user = query.statement().session().user();
+        int sizeBytes = json.getBytes(UTF_8).length;
         return database.update(
-                        "INSERT INTO queued_query (query_id, query_json) SELECT ?, ? WHERE (SELECT COUNT(*) FROM queued_query WHERE outcome_millis IS NULL) < ?",
+                        """
+                        INSERT INTO queued_query (query_id, query_json, user_name, size_bytes) SELECT ?, ?, ?, ?
+                        WHERE (SELECT COUNT(*) < ? AND COALESCE(SUM(size_bytes), 0) <= ?
+                                   AND COALESCE(SUM(size_bytes) FILTER (WHERE user_name = ?), 0) <= ?
+                               FROM queued_query WHERE outcome_millis IS NULL)""",
                         query.queryId().value(),
-                        StoredJson.encode(query),
-                        capacity)
+                        json,
+                        user,
+                        sizeBytes,
+                        capacity,
+                        maxBytes - sizeBytes,
+                        user,
+                        maxBytes / 2 - sizeBytes)
                 > 0;
     }
 
@@ -106,6 +120,8 @@ public final class QueueStore {
     }
 
     public void deleteResolvedBefore(long epochMillis) {
-        database.update("DELETE FROM queued_query WHERE outcome_millis < ?", epochMillis);
+        database.update(
+                "DELETE FROM queued_query WHERE outcome_millis < ? AND (start_state IS NULL OR start_state <> 'PENDING')",
+                epochMillis);
     }
 }

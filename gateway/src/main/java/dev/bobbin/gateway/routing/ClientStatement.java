@@ -2,6 +2,8 @@ package dev.bobbin.gateway.routing;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.http.OutgoingRequest;
@@ -22,10 +24,18 @@ import org.jspecify.annotations.Nullable;
 public record ClientStatement(String sql, String baseUri, List<Header> headers, Session session) {
     private static final String EXTRA_CREDENTIAL = "X-Trino-Extra-Credential";
 
+    /** Bounds the values that stay in the heap whole while a query waits or is listed. */
+    private static final int MAX_NAME_LENGTH = 2048;
+
     public record Header(String name, String value) {}
 
     /** @throws BobbinException if a session header is missing or malformed */
     public static ClientStatement create(String sql, String baseUri, HttpFields requestHeaders) {
+        checkLength(ProtocolHeaders.USER, requestHeaders.get(ProtocolHeaders.USER));
+        requestHeaders
+                .getValuesList(ProtocolHeaders.ROUTING_GROUP)
+                .forEach(group -> checkLength(ProtocolHeaders.ROUTING_GROUP, group));
+        checkLength("Host", baseUri);
         // No connector uses extra credentials, and a queued statement is written to the store.
         List<Header> headers = requestHeaders.stream()
                 .filter(field -> field.getLowerCaseName().startsWith(Ascii.toLowerCase(ProtocolHeaders.TRINO_PREFIX))
@@ -34,6 +44,15 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
                 .toList();
         return new ClientStatement(
                 sql, baseUri, headers, SessionHeaders.parseSession(requestHeaders, System.currentTimeMillis(), 0));
+    }
+
+    private static void checkLength(String headerName, @Nullable String value) {
+        if (value != null && value.length() > MAX_NAME_LENGTH) {
+            throw new BobbinException(
+                    StandardErrorCode.GENERIC_USER_ERROR,
+                    "Header %s has %d characters, above the limit of %d"
+                            .formatted(headerName, value.length(), MAX_NAME_LENGTH));
+        }
     }
 
     /** Returns the statement that {@code CALL system.runtime.submit_query(submittedSql)} stands for in this session. */

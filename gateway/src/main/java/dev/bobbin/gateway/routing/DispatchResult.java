@@ -11,6 +11,11 @@ public sealed interface DispatchResult {
      * No cluster can take the statement at present.
      *
      * @param outage true if that is for lack of a leader, and false if it is because of a limit or a drain
+     * @param wholeGroup whether the reason also holds for the other users of the routing group
      */
-    record Deferred(String reason, boolean outage) implements DispatchResult {}
+    record Deferred(String reason, boolean outage, boolean wholeGroup) implements DispatchResult {
+        public Deferred(String reason, boolean outage) {
+            this(reason, outage, false);
+        }
+    }
 }

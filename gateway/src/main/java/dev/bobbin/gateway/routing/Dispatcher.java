@@ -2,21 +2,26 @@ package dev.bobbin.gateway.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.cluster.LeaderReport;
+import dev.bobbin.gateway.cluster.LiveQueryTracker;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.history.HistoryBuffer;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.OutgoingRequest;
+import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,8 +32,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +52,10 @@ public final class Dispatcher {
     private final HistoryBuffer history;
     private final MeterRegistry registry;
 
+    /** The blocked starts whose leader has confirmed a heartbeat within the last second. */
+    private final Cache<QueryId, Boolean> recentHeartbeats =
+            Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
+
     // Registrations in flight count toward the limits and the load.
     @GuardedBy("this")
     private final Multiset<String> registeringUsers = HashMultiset.create();
@@ -61,38 +71,44 @@ public final class Dispatcher {
         this.registry = registry;
     }
 
-    public String selectGroup(ClientStatement statement) {
-        return settings.getRules().selectGroup(statement.session(), statement.getRequestedGroup());
+    /** Returns false if the routing rules have changed since {@code route} was selected. */
+    public boolean isCurrent(StatementRoute route) {
+        return route.rules().equals(settings.getRules());
     }
 
-    /** Returns the cluster that owns the query that the statement kills, or else the statement's transaction. */
-    public static Optional<String> findRequiredClusterId(ClientStatement statement) {
+    public StatementRoute selectRoute(ClientStatement statement) {
         Session session = statement.session();
         if (session.transactionId() != null && !QueryId.isValid(session.transactionId())) {
             throw new BobbinException(
                     GatewayErrorCode.CLUSTER_NOT_FOUND,
                     "Transaction ID '%s' names no cluster".formatted(session.transactionId()));
         }
-        return RuntimeProcedure.KILL_QUERY
-                .findQueryId(statement.sql(), session.preparedStatements())
-                .or(() -> Optional.ofNullable(session.transactionId()).map(QueryId::new))
-                .map(QueryId::getClusterId);
+        Optional<QueryId> killTarget =
+                RuntimeProcedure.KILL_QUERY.findQueryId(statement.sql(), session.preparedStatements());
+        RoutingRules rules = settings.getRules();
+        return new StatementRoute(
+                session.user(),
+                rules.selectGroup(session, statement.getRequestedGroup()),
+                rules,
+                killTarget
+                        .or(() -> Optional.ofNullable(session.transactionId()).map(QueryId::new))
+                        .map(QueryId::getClusterId)
+                        .orElse(null),
+                killTarget.isPresent());
     }
 
     /**
-     * @param claim called before a registration; false means that another gateway is registering the statement
+     * @param claim called before a registration; returns the statement, or empty if another gateway is registering it
      * @throws BobbinException if no cluster could ever run the statement
      */
-    public DispatchResult dispatch(ClientStatement statement, BooleanSupplier claim) throws InterruptedException {
-        Optional<String> requiredClusterId = findRequiredClusterId(statement);
-        if (requiredClusterId.isPresent()
-                && RuntimeProcedure.KILL_QUERY
-                        .findQueryId(statement.sql(), statement.session().preparedStatements())
-                        .isPresent()) {
+    public DispatchResult dispatch(StatementRoute route, Supplier<Optional<ClientStatement>> claim)
+            throws InterruptedException {
+        Optional<String> requiredClusterId = Optional.ofNullable(route.requiredClusterId());
+        if (route.kill()) {
             // A user at a limit must be able to kill a query.
-            return dispatchToOwner(statement, requiredClusterId.get(), claim);
+            return dispatchToOwner(requiredClusterId.orElseThrow(), claim);
         }
-        String user = statement.session().user();
+        String user = route.user();
         Optional<Integer> limit = settings.getRules().findUserLimit(user);
         if (limit.isPresent()) {
             for (Cluster cluster : clusters.getAll()) {
@@ -110,16 +126,17 @@ public final class Dispatcher {
         }
         try {
             return requiredClusterId.isPresent()
-                    ? dispatchToOwner(statement, requiredClusterId.get(), claim)
-                    : dispatchToGroup(statement, selectGroup(statement), limit.isPresent(), claim);
+                    ? dispatchToOwner(requiredClusterId.get(), claim)
+                    : dispatchToGroup(route.group(), limit.isPresent(), claim);
         } finally {
             releaseUser(user);
         }
     }
 
-    private DispatchResult dispatchToOwner(ClientStatement statement, String clusterId, BooleanSupplier claim)
+    private DispatchResult dispatchToOwner(String clusterId, Supplier<Optional<ClientStatement>> claim)
             throws InterruptedException {
-        if (!claim.getAsBoolean()) {
+        ClientStatement statement = claim.get().orElse(null);
+        if (statement == null) {
             return CLAIMED_ELSEWHERE;
         }
         Optional<HttpReply> reply;
@@ -140,8 +157,7 @@ public final class Dispatcher {
     }
 
     private DispatchResult dispatchToGroup(
-            ClientStatement statement, String group, boolean hasUserLimit, BooleanSupplier claim)
-            throws InterruptedException {
+            String group, boolean hasUserLimit, Supplier<Optional<ClientStatement>> claim) throws InterruptedException {
         boolean mayHaveMissedDrain = !clusters.hasCurrentDefinitions();
         List<Cluster> candidates = clusters.getAll().stream()
                 .filter(cluster -> cluster.getDefinition().routingGroup().equals(group))
@@ -153,7 +169,7 @@ public final class Dispatcher {
         candidates.removeIf(cluster -> cluster.getDefinition().isDraining());
         if (candidates.isEmpty()) {
             return new DispatchResult.Deferred(
-                    "Every cluster of routing group '%s' is draining".formatted(group), false);
+                    "Every cluster of routing group '%s' is draining".formatted(group), false, true);
         }
         for (Cluster cluster : candidates) {
             if (cluster.getDefinition().maxLiveQueries() > 0) {
@@ -169,7 +185,8 @@ public final class Dispatcher {
             Cluster cluster = next.get();
             candidates.remove(cluster);
             try {
-                if (!claim.getAsBoolean()) {
+                ClientStatement statement = claim.get().orElse(null);
+                if (statement == null) {
                     return CLAIMED_ELSEWHERE;
                 }
                 Optional<HttpReply> reply =
@@ -192,7 +209,7 @@ public final class Dispatcher {
         }
         if (draining && !failed) {
             return new DispatchResult.Deferred(
-                    "Every available cluster of routing group '%s' is draining or full".formatted(group), false);
+                    "Every available cluster of routing group '%s' is draining or full".formatted(group), false, true);
         }
         boolean outage = failed
                 || candidates.stream()
@@ -202,14 +219,24 @@ public final class Dispatcher {
                                 ? "No cluster of routing group '%s' has a leader"
                                 : "Every available cluster of routing group '%s' is full")
                         .formatted(group),
-                outage);
+                outage,
+                !failed);
     }
 
     /** A registration that is repeated or never answered is harmless, because a query starts on its first poll. */
     private Optional<HttpReply> registerStatement(OutgoingRequest request, ClientStatement statement, Cluster cluster)
             throws InterruptedException {
-        Optional<HttpReply> reply =
-                ClusterCompatibility.sendIfSupported(request, statement, cluster, Deadline.after(REGISTRATION_TIMEOUT));
+        Optional<HttpReply> reply;
+        try {
+            reply = ClusterCompatibility.sendIfSupported(
+                    request, statement, cluster, Deadline.after(REGISTRATION_TIMEOUT));
+        } catch (IllegalArgumentException e) {
+            throw new BobbinException(
+                    StandardErrorCode.GENERIC_USER_ERROR,
+                    "The statement cannot be sent to cluster %s. With the gateway's headers, it may exceed http.max-header-size: %s"
+                            .formatted(cluster.getId(), e.getMessage()),
+                    e);
+        }
         reply.map(value -> value.headers().get(ProtocolHeaders.QUERY_ID)).ifPresent(queryId -> {
             QuerySummary query =
                     QuerySummary.ofQueued(new QueryId(queryId), statement.session(), statement.sql(), null);
@@ -222,6 +249,55 @@ public final class Dispatcher {
         return reply;
     }
 
+    /**
+     * Returns whether a request that starts the query may go to its cluster. A registration that has stopped counting toward the
+     * limits needs capacity again, and the leader is told to keep it meanwhile.
+     */
+    public boolean admitStart(Cluster cluster, QueryId queryId, HttpFields ownerHeaders) throws InterruptedException {
+        if (cluster.getDefinition().maxLiveQueries() > 0
+                || !settings.getRules().userLimits().isEmpty()) {
+            var _ = cluster.awaitQueryCount();
+        }
+        if (cluster.getLiveQueries().findUnpolled(queryId).isEmpty() || reserveStart(cluster, queryId)) {
+            return true;
+        }
+        if (recentHeartbeats.getIfPresent(queryId) != null) {
+            return false;
+        }
+        Optional<HttpReply> reply = cluster.getLeader()
+                .sendOnce(
+                        new OutgoingRequest(
+                                "POST", CoordinatorPaths.QUERIES + "/" + queryId + "/heartbeat", ownerHeaders, ""),
+                        Deadline.after(Duration.ZERO));
+        if (reply.isPresent() && reply.get().status() == HttpStatus.NO_CONTENT_204) {
+            recentHeartbeats.put(queryId, true);
+            return false;
+        }
+        // Any other status comes from a release without this endpoint, or means that the leader refuses the start too.
+        return reply.isPresent();
+    }
+
+    private synchronized boolean reserveStart(Cluster cluster, QueryId queryId) {
+        LiveQueryTracker queries = cluster.getLiveQueries();
+        QuerySummary query = queries.findUnpolled(queryId).orElse(null);
+        if (query == null) {
+            return true;
+        }
+        if (!queries.isActive(query)) {
+            int clusterLimit = cluster.getDefinition().maxLiveQueries();
+            if ((clusterLimit > 0
+                            && queries.countActive(_ -> true) + registeringClusters.count(cluster.getId())
+                                    >= clusterLimit)
+                    || countActiveQueries(query.user())
+                            >= settings.getRules().findUserLimit(query.user()).orElse(Integer.MAX_VALUE)) {
+                queries.recordBlockedStart(query);
+                return false;
+            }
+        }
+        queries.recordStart(queryId);
+        return true;
+    }
+
     public boolean isAtLimit(String user) {
         return settings.getRules()
                 .findUserLimit(user)
@@ -229,7 +305,15 @@ public final class Dispatcher {
                 .isPresent();
     }
 
+    /** Includes the blocked starts, so that no new statement overtakes them. */
     private synchronized long countQueries(String user) {
+        return countActiveQueries(user)
+                + clusters.getAll().stream()
+                        .mapToLong(cluster -> cluster.getLiveQueries().countBlockedStarts(user::equals))
+                        .sum();
+    }
+
+    private synchronized long countActiveQueries(String user) {
         return registeringUsers.count(user)
                 + clusters.getAll().stream()
                         .mapToLong(cluster -> cluster.getLiveQueries().countActive(user::equals))
@@ -250,8 +334,9 @@ public final class Dispatcher {
         List<Candidate> eligible = new ArrayList<>();
         for (Cluster cluster : candidates) {
             Optional<LeaderReport> report = cluster.getLeader().findReport();
-            long liveCount =
-                    cluster.getLiveQueries().countActive(_ -> true) + registeringClusters.count(cluster.getId());
+            long liveCount = cluster.getLiveQueries().countActive(_ -> true)
+                    + cluster.getLiveQueries().countBlockedStarts(_ -> true)
+                    + registeringClusters.count(cluster.getId());
             int limit = cluster.getDefinition().maxLiveQueries();
             boolean needsListing = (hasUserLimit || limit > 0) && !cluster.hasListing();
             if (report.isPresent() && !needsListing && (limit == 0 || liveCount < limit)) {

@@ -1,7 +1,6 @@
 package dev.bobbin.gateway.routing;
 
 import dev.bobbin.core.id.QueryId;
-import io.trino.sql.parser.SqlParser;
 import io.trino.sql.tree.Call;
 import io.trino.sql.tree.CallArgument;
 import io.trino.sql.tree.Execute;
@@ -57,20 +56,16 @@ public enum RuntimeProcedure {
         if (Stream.concat(Stream.of(sql), preparedStatements.values().stream()).noneMatch(namePattern.asPredicate())) {
             return Optional.empty();
         }
-        SqlParser parser = new SqlParser();
-        try {
-            return switch (parser.createStatement(sql)) {
-                case ExecuteImmediate execute ->
-                    findInCall(parser.createStatement(execute.getStatement().getValue()), execute.getParameters());
-                case Execute execute ->
-                    Optional.ofNullable(preparedStatements.get(execute.getName().getValue()))
-                            .flatMap(prepared -> findInCall(parser.createStatement(prepared), execute.getParameters()));
-                case Statement statement -> findInCall(statement, List.of());
-            };
-        } catch (RuntimeException e) {
-            // Any cluster reports the syntax error. Some, such as "grouping()", are not a ParsingException.
-            return Optional.empty();
-        }
+        return CallParser.parseCall(sql).flatMap(statement -> switch (statement) {
+            case ExecuteImmediate execute ->
+                CallParser.parseCall(execute.getStatement().getValue())
+                        .flatMap(call -> findInCall(call, execute.getParameters()));
+            case Execute execute ->
+                Optional.ofNullable(preparedStatements.get(execute.getName().getValue()))
+                        .flatMap(CallParser::parseCall)
+                        .flatMap(call -> findInCall(call, execute.getParameters()));
+            default -> findInCall(statement, List.of());
+        });
     }
 
     private Optional<Expression> findInCall(Statement statement, List<Expression> parameters) {

@@ -1,25 +1,15 @@
 package dev.bobbin.gateway.routing;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.config.GatewayConfig;
-import dev.bobbin.gateway.store.CorruptRecordException;
+import dev.bobbin.gateway.store.LocalStateFile;
 import dev.bobbin.gateway.store.StoreUnavailableException;
-import dev.bobbin.gateway.store.StoredJson;
 import dev.bobbin.gateway.util.PeriodicTask;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +29,7 @@ public final class SettingsLoader implements AutoCloseable {
     private final SettingsStore store;
     private final ClusterRegistry clusters;
     private final List<ClusterDefinition> configuredClusters;
-    private final Path cacheFile;
+    private final LocalStateFile<Settings> cacheFile;
     private final PeriodicTask reloader = new PeriodicTask("load-settings", RELOAD_INTERVAL, this::reload);
     private volatile Settings settings = new Settings(List.of(), RoutingRules.parse("{}"));
     private volatile long lastLoadNanos = System.nanoTime();
@@ -49,14 +39,16 @@ public final class SettingsLoader implements AutoCloseable {
         this.store = store;
         this.clusters = clusters;
         configuredClusters = configuration.get(GatewayConfig.CLUSTERS);
-        cacheFile = configuration
-                .get(NodeConfig.DATA_DIRECTORY)
-                .resolve("settings-v%d.json".formatted(Settings.FILE_VERSION));
+        cacheFile = new LocalStateFile<>(
+                configuration
+                        .get(NodeConfig.DATA_DIRECTORY)
+                        .resolve("settings-v%d.json".formatted(Settings.FILE_VERSION)),
+                Settings.class);
     }
 
     /** Returns without waiting for the store if the data directory has a copy of the settings. */
     public void start() {
-        Optional<Settings> cached = readCache();
+        Optional<Settings> cached = cacheFile.readValue();
         applySettings(cached.orElse(settings));
         if (cached.isEmpty()) {
             try {
@@ -126,9 +118,9 @@ public final class SettingsLoader implements AutoCloseable {
         }
         storeAvailable = true;
         lastLoadNanos = System.nanoTime();
-        if (!loaded.equals(settings) || Files.notExists(cacheFile)) {
+        if (!loaded.equals(settings) || !cacheFile.exists()) {
             applySettings(loaded);
-            writeCache(loaded);
+            cacheFile.writeValue(loaded);
         }
         clusters.confirmDefinitions(Duration.ofNanos(System.nanoTime() - startNanos));
     }
@@ -177,29 +169,6 @@ public final class SettingsLoader implements AutoCloseable {
         definitions.values().removeIf(cluster -> cluster.coordinators().isEmpty());
         clusters.setDefinitions(definitions.values());
         settings = loaded;
-    }
-
-    private Optional<Settings> readCache() {
-        if (Files.notExists(cacheFile)) {
-            return Optional.empty();
-        }
-        try {
-            return Optional.of(StoredJson.decode(Files.readString(cacheFile), Settings.class, cacheFile.toString()));
-        } catch (IOException | CorruptRecordException e) {
-            LOG.warn("Ignoring the unreadable copy of the settings in {}", cacheFile, e);
-            return Optional.empty();
-        }
-    }
-
-    private void writeCache(Settings loaded) {
-        try {
-            Path temporary = cacheFile.resolveSibling("settings.tmp");
-            Files.createDirectories(cacheFile.toAbsolutePath().getParent());
-            Files.writeString(temporary, StoredJson.encode(loaded), CREATE, TRUNCATE_EXISTING, SYNC);
-            Files.move(temporary, cacheFile, StandardCopyOption.ATOMIC_MOVE);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write " + cacheFile, e);
-        }
     }
 
     @Override

@@ -25,8 +25,13 @@ final class StoreReplica {
     /** Has one row, with the write count and the checksum. Only an embedded store has this table, so no migration creates it. */
     static final String COUNTER_TABLE = "write_counter";
 
-    static final List<String> DATA_TABLES =
-            List.of("cluster_definition", "routing_rules", "queued_query", "pending_cancellation", "pending_start");
+    static final List<String> DATA_TABLES = List.of(
+            "cluster_definition",
+            "routing_rules",
+            "queued_query",
+            "pending_cancellation",
+            "pending_start",
+            "gateway_registration");
 
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
     private static final List<String> TABLES =

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param epochMillis the leader's clock before it made the list
  * @param unreadQueryIds the finished queries whose result a client may still need; null from a cluster of release 0.2.0 or earlier
  * @param draining whether the cluster has logged the gateways' drain; null from those releases too
+ * @param continueAfter the parameter {@code after} of the next page; null on the last page, or without the parameter {@code pageBytes}
  */
 public record QueryListing(
         long epochMillis,
         List<QuerySummary> queries,
         @Nullable List<QueryId> unreadQueryIds,
-        @Nullable Boolean draining) {
+        @Nullable Boolean draining,
+        @Nullable QueryId continueAfter) {
     /** Returns the queries that a drain waits for. Without {@code unreadQueryIds}, any finished query may have an unread result. */
     public List<QueryId> listBlockingQueryIds() {
         return Stream.concat(

@@ -4,6 +4,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +34,14 @@ public record QuerySummary(
         @Nullable String errorName,
         @Nullable String errorMessage) {
     public static final int MAX_SQL_LENGTH = 10_000;
+    private static final int MAX_SOURCE_LENGTH = 1000;
+    private static final int FIXED_SIZE_BYTES = 500;
     /** The {@code waitReason} of a query that is registered and has not been polled. */
     public static final String UNPOLLED_REASON = "the client's first request";
 
     public QuerySummary {
         sql = Texts.truncate(sql, MAX_SQL_LENGTH, "...");
+        source = source == null ? null : Texts.truncate(source, MAX_SOURCE_LENGTH, "...");
     }
 
     /** Returns the summary of a query that has not started. */
@@ -103,6 +107,36 @@ public record QuerySummary(
                 spooledBytes,
                 failure.name(),
                 failure.message());
+    }
+
+    public QuerySummary withQueryId(QueryId newQueryId) {
+        return new QuerySummary(
+                newQueryId,
+                user,
+                source,
+                sql,
+                state,
+                delivering,
+                waitReason,
+                createdEpochMillis,
+                elapsedMillis,
+                progress,
+                taskCount,
+                failedAttemptCount,
+                cpuMillis,
+                processedRowCount,
+                spooledBytes,
+                errorName,
+                errorMessage);
+    }
+
+    /** Returns an upper estimate of the heap that the summary takes. */
+    public long estimateSizeBytes() {
+        return FIXED_SIZE_BYTES
+                + Character.BYTES
+                        * Stream.of(user, source, sql, waitReason, errorMessage)
+                                .mapToLong(text -> text == null ? 0 : text.length())
+                                .sum();
     }
 
     public boolean hasEnded() {

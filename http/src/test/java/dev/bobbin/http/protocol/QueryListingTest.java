@@ -13,9 +13,9 @@ class QueryListingTest {
         List<QuerySummary> queries = List.of(new QuerySummary(
                 queryId, "ann", null, "SELECT 1", "FINISHED", false, null, 0, 0, 1, 0, 0, 0, 0, 0, null, null));
 
-        assertThat(new QueryListing(0, queries, null, null).listBlockingQueryIds())
+        assertThat(new QueryListing(0, queries, null, null, null).listBlockingQueryIds())
                 .containsExactly(queryId);
-        assertThat(new QueryListing(0, queries, List.of(), true).listBlockingQueryIds())
+        assertThat(new QueryListing(0, queries, List.of(), true, null).listBlockingQueryIds())
                 .isEmpty();
     }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +67,27 @@ class GatewayQueueTest {
                         .requiredAt("/summary/queryId")
                         .asString())
                 .isEqualTo(secondId);
+    }
+
+    @Test
+    void aLateFirstPollWaitsForTheUserLimit() {
+        start(Map.of());
+        limitUsersToOneQuery();
+        Await.until(() -> !getId(client.withUser(UUID.randomUUID().toString()).post("pages 1"))
+                .endsWith("_gateway"));
+        JsonNode late = client.post("wait");
+        JsonNode queued = client.post("wait");
+        // The first registration stops counting, because its response may have been lost.
+        Await.until(() -> !getId(client.poll(queued)).endsWith("_gateway"));
+        JsonNode running = client.poll(client.poll(queued));
+
+        Await.until(() -> !client.poll(late).has("error")
+                && (deployment.getQuery(late).heartbeatReceived || deployment.getQuery(late).started));
+        assertThat(deployment.getQuery(late).started).isFalse();
+
+        deployment.getQuery(running).finish(Optional.empty());
+        client.finish(running);
+        Await.until(() -> !client.poll(late).has("error") && deployment.getQuery(late).started);
     }
 
     @Test

@@ -34,7 +34,6 @@ class KnownProxyIssuesIT {
     private Path directory;
 
     @Test
-    @ExpectedFailure("isolated-gateway-fails-queries")
     void gatewayThatReachesNoCoordinatorFailsNoQuery() throws Exception {
         try (ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of())) {
             deployment.properties.put(

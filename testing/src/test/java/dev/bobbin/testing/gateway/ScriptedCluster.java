@@ -203,7 +203,9 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public void touch(QueryId queryId) {}
+        public void touch(QueryId queryId) {
+            queries.get(queryId).heartbeatReceived = true;
+        }
 
         @Override
         public CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure) {

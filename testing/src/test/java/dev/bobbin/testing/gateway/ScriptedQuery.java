@@ -17,6 +17,7 @@ import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.http.protocol.QuerySummary;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -38,6 +39,7 @@ final class ScriptedQuery {
     final Session session;
     final CompletableFuture<Optional<Failure>> end = new CompletableFuture<>();
     volatile boolean started;
+    volatile boolean heartbeatReceived;
     volatile boolean hasReader = true;
     volatile boolean fullyRead;
     /** If set, every request for the query fails with it. */
@@ -119,7 +121,7 @@ final class ScriptedQuery {
                 session,
                 "default",
                 state,
-                null,
+                state == QueryState.QUEUED ? QuerySummary.UNPOLLED_REASON : null,
                 statistics,
                 state == QueryState.FINISHED ? getResult() : null,
                 failure,

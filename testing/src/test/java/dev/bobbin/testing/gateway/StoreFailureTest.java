@@ -5,9 +5,10 @@ import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
-import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.http.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -49,25 +51,64 @@ class StoreFailureTest {
     }
 
     @Test
-    @ExpectedFailure("A gateway that cannot read the store renews the commit lease without the cancellations in it")
-    void aSavedCancellationPrecedesTheCommitLeaseAlsoWhileTheStoreIsUnreadable() {
+    void aSavedCancellationPrecedesTheCommitLeaseAlsoWhileTheStoreIsUnreadable() throws SQLException {
         ScriptedCluster cluster = deployment.clusters.getFirst();
         RawClient client = deployment.startReadyGateway("first");
         JsonNode running = client.poll(client.post("wait"));
         cluster.setLeader(ScriptedCluster.NO_LEADER);
         client.getStatus("DELETE", getNextPath(running));
         deployment.stopGateway("first");
-        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
-            database.update("ALTER TABLE pending_cancellation RENAME TO unreadable");
-        }
-
+        executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
         CompletableFuture<Boolean> endedAtRenewal = new CompletableFuture<>();
         cluster.leaseListener =
                 () -> endedAtRenewal.complete(deployment.getQuery(running).end.isDone());
         deployment.startGateway("second");
         cluster.setLeader(1);
+        // This gateway has no copy of the cancellations, so it must wait for the store.
+        var _ = Polling.waitUntil(Duration.ofSeconds(8), endedAtRenewal::isDone);
+        executeInStore("ALTER TABLE unreadable RENAME TO pending_cancellation");
         Await.until(endedAtRenewal::isDone);
         assertThat(endedAtRenewal).isCompletedWithValue(true);
+    }
+
+    @Test
+    void anotherGatewayDeliversItsCopyAndRenewsTheLeaseDuringAnOutage() throws SQLException, IOException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient client = deployment.startReadyGateway("first");
+        deployment.startReadyGateway("second");
+        Path copyFile = directory.resolve("second/cancellations-v1.json");
+        Await.until(() -> Files.exists(copyFile)
+                && Json.MAPPER.readTree(copyFile).required("expiryMillis").asLong() > 0);
+        JsonNode running = client.poll(client.post("wait"));
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);
+        executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
+
+        // The copied data directory stands for a kill and a restart.
+        Files.copy(
+                copyFile, Files.createDirectory(directory.resolve("restarted")).resolve(copyFile.getFileName()));
+        deployment.stopGateway("first");
+        deployment.stopGateway("second");
+        CompletableFuture<Boolean> endedAtRenewal = new CompletableFuture<>();
+        cluster.leaseListener =
+                () -> endedAtRenewal.complete(deployment.getQuery(running).end.isDone());
+        deployment.startGateway("restarted");
+        cluster.setLeader(1);
+        Await.until(endedAtRenewal::isDone);
+        assertThat(endedAtRenewal).isCompletedWithValue(true);
+    }
+
+    @Test
+    void aCancellationThatARegisteredGatewayHasNotCopiedIsNotAcknowledged() {
+        RawClient client = deployment.startReadyGateway("first");
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            database.update("INSERT INTO gateway_registration VALUES ('partitioned', ?, 0)", Long.MAX_VALUE);
+        }
+        JsonNode running = client.poll(client.post("wait"));
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(503);
+        deployment.clusters.getFirst().setLeader(1);
+        Await.until(deployment.getQuery(running).end::isDone);
     }
 
     @Test
@@ -91,8 +132,9 @@ class StoreFailureTest {
         startQueueOutage();
         RawClient client = deployment.startReadyGateway("first");
 
-        assertThat(client.finish(queued).requiredAt("/error/message").asString())
-                .contains("The outcome is unknown");
+        JsonNode failed = client.finish(queued);
+        assertThat(getErrorName(failed)).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+        assertThat(failed.requiredAt("/error/message").asString()).contains("The outcome is unknown");
     }
 
     @Test
@@ -108,7 +150,6 @@ class StoreFailureTest {
     }
 
     @Test
-    @ExpectedFailure("A cancellation that the store has failed is only in the memory of one gateway")
     void aCancellationDuringAnOutageSurvivesARestart() throws SQLException {
         JsonNode queued = cancelDuringQueueOutage(deployment.startReadyGateway("first"));
         deployment.stopGateway("first");
@@ -138,7 +179,9 @@ class StoreFailureTest {
     void anUndecodableCancellationDoesNotStopTheCommitLease() throws SQLException {
         deployment.startReadyGateway("first").sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
         deployment.stopGateway("first");
-        executeInStore("INSERT INTO pending_cancellation VALUES ('?', '/v1', ''), ('q_c1', '/v1/% %zz', '')");
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            database.update("INSERT INTO pending_cancellation VALUES ('?', '/v1', ''), ('q_c1', '/v1/% %zz', '')");
+        }
         AtomicInteger renewalCount = new AtomicInteger();
         deployment.clusters.getFirst().leaseListener = renewalCount::incrementAndGet;
         deployment.startGateway("second");

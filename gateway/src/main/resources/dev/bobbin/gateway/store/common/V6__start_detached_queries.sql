@@ -7,3 +7,16 @@ CREATE TABLE pending_start (
     query_id VARCHAR(120) NOT NULL,
     required_owner TEXT NOT NULL
 );
+
+-- A gateway that may renew commit leases without the store until expiry_millis. It increments copy_count whenever it has
+-- copied the rows of pending_cancellation to its data directory.
+CREATE TABLE gateway_registration (
+    gateway_id VARCHAR(36) PRIMARY KEY,
+    expiry_millis BIGINT NOT NULL,
+    copy_count BIGINT NOT NULL
+);
+
+-- Null in the rows of earlier releases. With the index, the sizes are summed without reading the statements.
+ALTER TABLE queued_query ADD COLUMN user_name TEXT;
+ALTER TABLE queued_query ADD COLUMN size_bytes INTEGER;
+CREATE INDEX queued_query_size ON queued_query (outcome_millis, user_name, size_bytes);

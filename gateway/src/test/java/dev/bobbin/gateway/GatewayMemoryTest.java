@@ -19,7 +19,6 @@ import dev.bobbin.gateway.store.Database;
 import dev.bobbin.http.InternalHttpClient;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.QuerySummary;
-import dev.bobbin.testing.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
@@ -31,10 +30,9 @@ import org.eclipse.jetty.http.HttpFields;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The known issues by which one user exhausts a gateway's heap. */
-class KnownGatewayMemoryIssuesTest {
+/** What a gateway keeps or allocates for a large statement. */
+class GatewayMemoryTest {
     @Test
-    @ExpectedFailure("gateway-parses-without-limits")
     void queryThatMentionsAProcedureIsNotParsed() {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         var _ = RuntimeProcedure.KILL_QUERY.findQueryId("CALL system.runtime.kill_query('q_c1')", Map.of());
@@ -48,7 +46,6 @@ class KnownGatewayMemoryIssuesTest {
 
     /** A cluster lists all retained queries in one response, which each gateway buffers. */
     @Test
-    @ExpectedFailure("gateway-listing-too-large, gateway-listing-crash-loop")
     void summaryOfAQueryWithALargeSourceIsSmall() {
         ClientStatement statement = createStatement("SELECT 1", "s".repeat(1_000_000));
         QuerySummary summary = QuerySummary.ofQueued(new QueryId("q_c1"), statement.session(), statement.sql(), null);
@@ -56,7 +53,6 @@ class KnownGatewayMemoryIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("gateway-queue-crash-loop")
     void waitingStatementIsKeptOnlyInTheStore(@TempDir Path directory) {
         Configuration configuration = Configuration.of(Map.of(
                 "node.data-directory",

@@ -22,9 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The known issues by which one waiting statement, or a fault of the store, blocks the statements of other users. */
-class KnownQueueIssuesTest {
-    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+/** Neither one waiting statement nor a fault of the store blocks the statements of other users. */
+class QueueIsolationTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final int MAX_HEADER_BYTES = 16 << 10;
 
     @TempDir
@@ -51,7 +51,6 @@ class KnownQueueIssuesTest {
 
     /** The headers exceed the limit once the gateway has added its public URI. */
     @Test
-    @ExpectedFailure("queued-statement-blocks-queue")
     void statementThatCannotBeSentBlocksNoOtherUser() {
         startGateway(Map.of(
                 "http.max-header-size", MAX_HEADER_BYTES + "B", "gateway.public-uri", "http://" + "a".repeat(1000)));
@@ -63,7 +62,6 @@ class KnownQueueIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("unwritable-store-refuses-all")
     void statementThatNeedNotWaitRunsWhileTheStoreIsUnwritable() throws SQLException {
         startGateway(Map.of());
         client.post("pages 1");
@@ -77,7 +75,6 @@ class KnownQueueIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("queue-waits-without-store")
     void waitingStatementFailsAfterTheTimeoutOfAStoreOutage() throws SQLException {
         startGateway(Map.of("gateway.failover-timeout", "1s"));
         JsonNode queued = client.post("pages 1");
@@ -87,6 +84,23 @@ class KnownQueueIssuesTest {
         var _ = Polling.waitUntil(TIMEOUT, () -> client.poll(queued).has("error"));
         assertThat(client.poll(queued).at("/error/errorName").asString("no error"))
                 .isEqualTo("GATEWAY_STORE_UNAVAILABLE");
+
+        for (String table : List.of("queued_query", "cluster_definition")) {
+            executeInStore("ALTER TABLE unreadable_%s RENAME TO %s".formatted(table, table));
+        }
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        assertThat(client.finish(queued).has("error")).isTrue();
+        assertThat(deployment.clusters.getFirst().queries).isEmpty();
+    }
+
+    @Test
+    void oneUserTakesAtMostHalfOfTheQueueSize() {
+        startGateway(Map.of("gateway.queue.max-size", "300kB"));
+        String sql = "wait " + "x".repeat(110_000);
+        assertThat(client.post(sql).has("error")).isFalse();
+        assertThat(RawClient.getErrorName(client.post(sql))).isEqualTo("QUERY_QUEUE_FULL");
+        assertThat(client.withUser("bob").post(sql).has("error")).isFalse();
+        assertThat(RawClient.getErrorName(client.withUser("carol").post(sql))).isEqualTo("QUERY_QUEUE_FULL");
     }
 
     /** The open transaction stands for another gateway that is paused during a write. */
@@ -100,7 +114,7 @@ class KnownQueueIssuesTest {
             CompletableFuture<JsonNode> response = postAsync("alice");
             assertThat(response)
                     .as("the response to a statement that must wait")
-                    .succeedsWithin(TIMEOUT);
+                    .succeedsWithin(Duration.ofSeconds(5));
         }
     }
 

@@ -1,0 +1,57 @@
+package dev.bobbin.gateway.queue;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.routing.StatementRoute;
+import dev.bobbin.http.protocol.QuerySummary;
+import dev.bobbin.http.protocol.StatementResponse;
+import java.security.MessageDigest;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a {@link QueuedQuery} that a gateway keeps in its heap. The text and the headers stay in the store.
+ *
+ * @param detached whether the query must start without its client, once that has polled it; {@code submit_query} needs its client
+ */
+public record QueuedQueryHandle(
+        QueryId queryId,
+        String slug,
+        String baseUri,
+        StatementRoute route,
+        QuerySummary summary,
+        Duration maxRunTime,
+        boolean detached) {
+    public String getUser() {
+        return route.user();
+    }
+
+    /** @param requestSlug null for a request that names the query by its ID alone */
+    public boolean matchesSlug(@Nullable String requestSlug) {
+        return requestSlug == null || MessageDigest.isEqual(slug.getBytes(UTF_8), requestSlug.getBytes(UTF_8));
+    }
+
+    Duration getAge() {
+        return Duration.ofMillis(System.currentTimeMillis() - summary.createdEpochMillis());
+    }
+
+    QuerySummary summarize(@Nullable String waitReason) {
+        return summary.withWait(waitReason, System.currentTimeMillis());
+    }
+
+    /** Returns the URL that the client that submitted the query polls. */
+    String getPollUri() {
+        return baseUri + StatementResponse.STATEMENT_PATH + "/queued/" + queryId + "/" + slug;
+    }
+
+    StatementResponse createWaitResponse(String waitReason) {
+        StatementResponse response = new StatementResponse(baseUri, queryId, "QUEUED");
+        long ageMillis = getAge().toMillis();
+        response.getStatistics()
+                .put("queuedTimeMillis", ageMillis)
+                .put("elapsedTimeMillis", ageMillis)
+                .put("waitReason", waitReason);
+        return response;
+    }
+}
