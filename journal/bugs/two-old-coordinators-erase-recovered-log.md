@@ -6,6 +6,6 @@
 - **Cause:** `VoteGate` chose the log ID of the majority although a peer had a higher one, and `StartupProof` let any ID replace any other.
 - **Fix:** A member votes only if the highest ID is its own and the majority's, and gives up its log only for a higher ID. The two old members
   do not delete their logs on the word of one peer: after an interrupted recovery, that peer can have the higher ID and fewer entries.
-- **Cost:** The cluster has no leader until the operator empties the two old disks and runs `recover-coordinator`. The tester's script
+- **Cost:** If [both logs have diverged](two-disks-from-before-a-recovery-need-the-operator.md), the cluster has no leader until the operator empties the two old disks and runs `recover-coordinator`. The tester's script
   expected service without that step, so it was replaced with one that takes the step and checks the same results.
-- **Test:** `RaftLogTest.twoDisksFromBeforeARecoveryDoNotReplaceTheRecoveredLog` and `VoteGateTest.majorityWithALowerLogIdGetsNoGate`.
+- **Test:** `RaftLogTest.twoDivergedDisksFromBeforeARecoveryDoNotReplaceTheRecoveredLog` and `VoteGateTest.majorityWithALowerLogIdGetsNoGate`.

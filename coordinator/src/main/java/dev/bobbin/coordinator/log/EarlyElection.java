@@ -1,6 +1,11 @@
 package dev.bobbin.coordinator.log;
 
+import dev.bobbin.coordinator.log.RaftMessage.Call;
+import dev.bobbin.coordinator.log.RaftMessage.Operation;
+import dev.bobbin.rpc.Connection;
+import dev.bobbin.rpc.Incoming;
 import java.io.IOException;
+import java.time.Duration;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -12,8 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts an election without waiting for the election timeout when the leader's connection has closed and cannot be
- * opened again, as after a kill. A silent leader keeps its connection, so only the timeout detects it.
+ * Starts an election without waiting for the election timeout when the leader's connections to all followers have closed, as after a
+ * kill. This election has no pre-vote, so it would depose a healthy leader. A silent leader keeps its connections, so only the timeout
+ * detects it.
  */
 final class EarlyElection {
     private static final Logger LOG = LoggerFactory.getLogger(EarlyElection.class);
@@ -22,14 +28,31 @@ final class EarlyElection {
     /** Staggers the candidacies of the members, to avoid a split vote. */
     private static final int STAGGER_CHECK_COUNT = 3;
 
+    private static final Duration CONTACT_REQUEST_TIMEOUT = Duration.ofMillis(200);
+
     private final MemberLinks links;
     private final Members members;
     private @Nullable RaftPeerId connectedLeaderId;
     private int disconnectedCheckCount;
 
+    /** The connection on which the latest entries, heartbeat or snapshot arrived. */
+    private volatile @Nullable Connection<RaftMessage> leaderConnection;
+
     EarlyElection(MemberLinks links, Members members) {
         this.links = links;
         this.members = members;
+    }
+
+    void recordRequest(Incoming<RaftMessage> incoming) {
+        if (incoming.message() instanceof Call call
+                && (call.operation() == Operation.APPEND_ENTRIES || call.operation() == Operation.INSTALL_SNAPSHOT)) {
+            leaderConnection = incoming.connection();
+        }
+    }
+
+    boolean isLeaderConnected() {
+        Connection<RaftMessage> connection = leaderConnection;
+        return connection != null && connection.isOpen();
     }
 
     /** Called at each periodic role check. */
@@ -40,8 +63,32 @@ final class EarlyElection {
             disconnectedCheckCount = 0;
         } else if (leaderId != null
                 && leaderId.equals(connectedLeaderId)
-                && ++disconnectedCheckCount == MIN_DISCONNECTED_CHECK_COUNT + STAGGER_CHECK_COUNT * getRank(leaderId)) {
+                && ++disconnectedCheckCount >= MIN_DISCONNECTED_CHECK_COUNT + STAGGER_CHECK_COUNT * getRank(leaderId)
+                && !isLeaderConnected()
+                && haveOtherFollowersLostLeader(leaderId)) {
+            connectedLeaderId = null;
             startElection(division, leaderId);
+        }
+    }
+
+    private boolean haveOtherFollowersLostLeader(RaftPeerId leaderId) {
+        return members.getOtherIndexes().stream()
+                .map(Members::getPeerId)
+                .filter(peerId -> !peerId.equals(leaderId))
+                .allMatch(this::hasLostLeader);
+    }
+
+    private boolean hasLostLeader(RaftPeerId peerId) {
+        try {
+            return !links.call(
+                            peerId,
+                            new RaftMessage.GetLeaderContact(),
+                            RaftMessage.LeaderContact.class,
+                            CONTACT_REQUEST_TIMEOUT)
+                    .connected();
+        } catch (IOException e) {
+            LOG.debug("Cannot ask {} about its leader: {}", peerId, e.getMessage());
+            return false;
         }
     }
 

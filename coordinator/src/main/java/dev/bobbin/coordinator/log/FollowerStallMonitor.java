@@ -20,15 +20,15 @@ final class FollowerStallMonitor {
 
     private record Stall(long matchIndex, int checkCount) {}
 
-    private final RaftRpc rpc;
+    private final Followers followers;
     private final SnapshotStore snapshots;
     private final LogStateMachine stateMachine;
     private final Runnable emptyEntrySubmitter;
     private Map<RaftPeerId, Stall> stalls = Map.of();
 
     FollowerStallMonitor(
-            RaftRpc rpc, SnapshotStore snapshots, LogStateMachine stateMachine, Runnable emptyEntrySubmitter) {
-        this.rpc = rpc;
+            Followers followers, SnapshotStore snapshots, LogStateMachine stateMachine, Runnable emptyEntrySubmitter) {
+        this.followers = followers;
         this.snapshots = snapshots;
         this.stateMachine = stateMachine;
         this.emptyEntrySubmitter = emptyEntrySubmitter;
@@ -40,7 +40,7 @@ final class FollowerStallMonitor {
         }
         Map<RaftPeerId, Stall> previousStalls = stalls;
         stalls = new HashMap<>();
-        rpc.getConnectedMatchIndexes().forEach((peerId, matchIndex) -> {
+        followers.getConnectedMatchIndexes().forEach((peerId, matchIndex) -> {
             if (matchIndex < info.getLastAppliedIndex()) {
                 Stall previous = previousStalls.get(peerId);
                 int checkCount =

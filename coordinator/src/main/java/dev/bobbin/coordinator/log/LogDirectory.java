@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,6 +72,32 @@ public record LogDirectory(Path root) {
                 .write(describeOwner(clusterId, memberIndex) + "\n"
                         + Joiner.on(' ').withKeyValueSeparator('=').join(Format.getVersions()) + LOG_ID_PREFIX
                         + Strings.padStart(Long.toString(logId), 19, '0'));
+    }
+
+    /** Returns none if the file is damaged. A member with an earlier log ID then counts as diverged. */
+    List<Recovery> readRecoveries() throws IOException {
+        return getRecoveriesFile()
+                .read()
+                .orElse("")
+                .lines()
+                .map(line -> Splitter.on(' ')
+                        .splitToStream(line)
+                        .mapToLong(Long::parseLong)
+                        .toArray())
+                .map(fields -> new Recovery(fields[0], fields[1], fields[2]))
+                .toList();
+    }
+
+    void writeRecoveries(List<Recovery> recoveries) throws IOException {
+        getRecoveriesFile()
+                .write(recoveries.stream()
+                        .map(recovery ->
+                                Joiner.on(' ').join(recovery.logId(), recovery.lastTerm(), recovery.lastIndex()))
+                        .collect(Collectors.joining("\n")));
+    }
+
+    private ChecksummedFile getRecoveriesFile() {
+        return new ChecksummedFile(root.resolve("recoveries"));
     }
 
     private ChecksummedFile getMarker() {

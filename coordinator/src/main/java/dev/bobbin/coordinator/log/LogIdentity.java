@@ -2,6 +2,10 @@ package dev.bobbin.coordinator.log;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The ID of this member's log: the time of its first committed entry, plus one for each recovery. A cluster that is emptied gets a new one, and Raft calls between
@@ -15,6 +19,7 @@ final class LogIdentity {
     private final String clusterId;
     private final int memberIndex;
     private volatile long logId;
+    private volatile List<Recovery> recoveries;
     private volatile boolean foreignCallSeen;
 
     /** Claims and repairs the directory, before Ratis opens {@code groupDirectory} in it. */
@@ -24,6 +29,7 @@ final class LogIdentity {
         this.memberIndex = memberIndex;
         directory.claim(clusterId, memberIndex);
         logId = directory.readLogId();
+        recoveries = directory.readRecoveries();
         // Without an ID, the entries are those of a first election, or of a log that was found obsolete.
         StorageRepair.Result repair = StorageRepair.repairDirectory(groupDirectory, logId == NONE);
         if (repair.damaged()) {
@@ -51,14 +57,27 @@ final class LogIdentity {
         }
     }
 
-    /**
-     * Increments the ID if it is {@code expectedLogId}. A recovery without one member does this, since the log may then diverge from that
-     * member's.
-     */
-    synchronized void advanceLogId(long expectedLogId) throws IOException {
-        if (logId == expectedLogId) {
-            directory.writeLogId(clusterId, memberIndex, expectedLogId + 1);
-            logId = expectedLogId + 1;
+    /** Increments the ID if it is that of {@code recovery}, since the log may then diverge from the missing member's. */
+    synchronized void advanceLogId(Recovery recovery) throws IOException {
+        if (logId == recovery.logId()) {
+            addRecoveries(List.of(recovery));
+            directory.writeLogId(clusterId, memberIndex, recovery.logId() + 1);
+            logId = recovery.logId() + 1;
+        }
+    }
+
+    /** Returns the known recoveries in the order of their log IDs. */
+    List<Recovery> getRecoveries() {
+        return recoveries;
+    }
+
+    synchronized void addRecoveries(List<Recovery> added) throws IOException {
+        Map<Long, Recovery> byLogId = new TreeMap<>();
+        Stream.concat(recoveries.stream(), added.stream()).forEach(recovery -> byLogId.put(recovery.logId(), recovery));
+        List<Recovery> merged = List.copyOf(byLogId.values());
+        if (!merged.equals(recoveries)) {
+            directory.writeRecoveries(merged);
+            recoveries = merged;
         }
     }
 

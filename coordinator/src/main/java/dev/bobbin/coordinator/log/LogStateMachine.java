@@ -81,11 +81,18 @@ final class LogStateMachine extends BaseStateMachine {
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 
-    /** Ratis pauses the state machine while it installs a leader's snapshot. */
+    /** Ratis pauses the state machine at each chunk of a leader's snapshot, and reinitializes it after the last. */
     @Override
     public void pause() {
         if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
             getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    /** Undoes {@link #pause} after a chunk that has not completed a snapshot, since the next chunk may never arrive. */
+    void resume() {
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.PAUSED, LifeCycle.State.STARTING)) {
+            getLifeCycle().transition(LifeCycle.State.RUNNING);
         }
     }
 

@@ -67,6 +67,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private final StartupProof proof;
     private final RaftMessage.Description description;
     private final RaftRpc rpc;
+    private final Followers followers;
+    private final SnapshotReceiver snapshotReceiver;
     private final EarlyElection earlyElection;
     private final RaftGroupId groupId;
     private final RaftServer server;
@@ -80,6 +82,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private final ScheduledExecutorService monitorExecutor = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("log-monitor").daemon().factory());
+    private final ScheduledExecutorService progressExecutor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("log-progress").daemon().factory());
     private final ExecutorService callExecutor = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("log-call-", 0).daemon().factory());
     private long leadingTerm = NO_TERM;
@@ -110,10 +114,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         this.links = new MemberLinks(members, transport);
         this.proof = new StartupProof(links, members, directory, identity);
         this.earlyElection = new EarlyElection(links, members);
-        this.rpc = new RaftRpc(members.addresses().get(members.selfIndex()), links, proof, identity);
 
-        Parameters parameters = new Parameters();
-        parameters.put(RaftRpcType.PARAMETER_NAME, rpc, RaftRpc.class);
         List<RaftPeer> peers = IntStream.range(0, members.addresses().size())
                 .mapToObj(index ->
                         RaftPeer.newBuilder().setId(Members.getPeerId(index)).build())
@@ -127,6 +128,12 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 callExecutor,
                 configuration.get(CoordinatorConfig.SNAPSHOT_INTERVAL),
                 () -> roleExecutor.execute(this::checkRole));
+        this.followers = new Followers(links);
+        this.snapshotReceiver = new SnapshotReceiver(stateMachine);
+        this.rpc = new RaftRpc(
+                members.addresses().get(members.selfIndex()), links, proof, identity, followers, snapshotReceiver);
+        Parameters parameters = new Parameters();
+        parameters.put(RaftRpcType.PARAMETER_NAME, rpc, RaftRpc.class);
         this.server = RaftServer.newBuilder()
                 .setServerId(members.getSelfId())
                 .setGroup(RaftGroup.valueOf(groupId, peers))
@@ -136,7 +143,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 .setParameters(parameters)
                 .setStateMachine(stateMachine)
                 .build();
-        this.stallMonitor = new FollowerStallMonitor(rpc, snapshots, stateMachine, () -> {
+        this.stallMonitor = new FollowerStallMonitor(followers, snapshots, stateMachine, () -> {
             var _ = submitMessage(Message.EMPTY);
         });
         this.transfer = new LeadershipTransfer(server, groupId, links);
@@ -145,6 +152,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     public Service<?> getService() {
         return new Service<>(RaftMessage.PROTOCOL, incoming -> {
             RaftServer.Division current = division;
+            earlyElection.recordRequest(incoming);
             if (current == null || !rpc.tryAppendWithoutBlocking(current, incoming)) {
                 callExecutor.execute(() -> serveRequest(incoming));
             }
@@ -157,17 +165,26 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         division = started;
         callExecutor.execute(() -> {
             try {
-                proof.probePeers(getMemberState(started, false));
-            } catch (IOException e) {
-                listener.onFatalError(e);
+                proof.probePeers(() -> getMemberState(started, false));
+            } catch (IOException | RuntimeException e) {
+                if (!closed) {
+                    listener.onFatalError(e);
+                }
             }
         });
         var _ = monitorExecutor.scheduleWithFixedDelay(
-                this::checkDirectory, 0, DIRECTORY_CHECK_INTERVAL_MILLIS, MILLISECONDS);
+                () -> checkDirectory(started), 0, DIRECTORY_CHECK_INTERVAL_MILLIS, MILLISECONDS);
         var _ = monitorExecutor.scheduleWithFixedDelay(
                 () -> stallMonitor.checkFollowers(started.getInfo()),
                 0,
                 FollowerStallMonitor.CHECK_INTERVAL_MILLIS,
+                MILLISECONDS);
+        LeaderStallMonitor leaderMonitor =
+                new LeaderStallMonitor(followers, listener, term -> roleExecutor.execute(() -> abandonTerm(term)));
+        var _ = progressExecutor.scheduleWithFixedDelay(
+                () -> leaderMonitor.checkProgress(started.getInfo()),
+                0,
+                LeaderStallMonitor.CHECK_INTERVAL_MILLIS,
                 MILLISECONDS);
         var _ = roleExecutor.scheduleWithFixedDelay(
                 () -> {
@@ -227,6 +244,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (current != null && current.getInfo().isLeader()) {
             var _ = transfer.handOver(_ -> true, SHUTDOWN_TRANSFER_TIMEOUT);
         }
+        progressExecutor.close();
         monitorExecutor.close();
         links.close();
         server.close();
@@ -234,8 +252,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         callExecutor.shutdownNow();
     }
 
-    private void checkDirectory() {
+    private void checkDirectory(RaftServer.Division current) {
         try {
+            snapshotReceiver.deleteAbandonedChunks(current);
             proof.discardUnneededRecoveryRequest();
             Optional<Long> replacingLogId = identity.pollForeignCall() ? proof.findReplacingLogId() : Optional.empty();
             if (replacingLogId.isPresent()) {
@@ -311,15 +330,21 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                                     listener.getConnectivity()
                                             .orTimeout(TRANSFER_TIMEOUT.toMillis(), MILLISECONDS)
                                             .join());
+                        case RaftMessage.GetLeaderContact _ ->
+                            new RaftMessage.LeaderContact(
+                                    getStartedDivision().getInfo().isLeader() || earlyElection.isLeaderConnected());
                         case RaftMessage.Call call -> rpc.serveCall(getStartedDivision(), call);
-                        case RaftMessage.AdvanceLogId(long logId) -> {
-                            identity.advanceLogId(logId);
+                        case RaftMessage.AdvanceLogId(Recovery recovery) -> {
+                            identity.advanceLogId(recovery);
                             yield getMemberState(getStartedDivision(), false);
                         }
                         case RaftMessage.Probe probe ->
                             getMemberState(getStartedDivision(), probe.confirmLeadership() && confirmLeadership());
-                        case RaftMessage.Reply _, RaftMessage.Description _, RaftMessage.Candidacy _, MemberState _ ->
-                            throw new IOException("Expected a request");
+                        case RaftMessage.Reply _,
+                                RaftMessage.Description _,
+                                RaftMessage.Candidacy _,
+                                RaftMessage.LeaderContact _,
+                                MemberState _ -> throw new IOException("Expected a request");
                     });
         } catch (IOException | RuntimeException e) {
             incoming.fail(Failure.from(e));
@@ -343,7 +368,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
 
     private MemberState getMemberState(RaftServer.Division current, boolean confirmedLeader) {
-        TermIndex lastEntry = current.getRaftLog().getLastEntryTermIndex();
+        TermIndex lastEntry =
+                followers.omitUnreplicatedEntries(current, current.getRaftLog().getLastEntryTermIndex());
         SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
         if (snapshot != null && (lastEntry == null || lastEntry.getIndex() < snapshot.getIndex())) {
             lastEntry = snapshot.getTermIndex();
@@ -354,6 +380,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 lastEntry == null ? 0 : lastEntry.getTerm(),
                 lastEntry == null ? -1 : lastEntry.getIndex(),
                 proof.isProven(),
-                confirmedLeader);
+                confirmedLeader,
+                identity.getRecoveries());
     }
 }

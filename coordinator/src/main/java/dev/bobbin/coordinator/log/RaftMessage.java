@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.bobbin.coordinator.scheduler.Connectivity;
 import dev.bobbin.core.serialization.Format;
 import dev.bobbin.rpc.Protocol;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
 
 /** Requests between coordinators, and their responses. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -28,7 +30,12 @@ sealed interface RaftMessage {
     record Description(String nodeId, String rack, String host) implements RaftMessage {}
 
     /** See {@link LogIdentity#advanceLogId}. The response is a {@link MemberState}. */
-    record AdvanceLogId(long logId) implements RaftMessage {}
+    record AdvanceLogId(Recovery recovery) implements RaftMessage {}
+
+    record GetLeaderContact() implements RaftMessage {}
+
+    /** @param connected whether the member leads, or its leader's connection to it is open */
+    record LeaderContact(boolean connected) implements RaftMessage {}
 
     record GetCandidacy() implements RaftMessage {}
 
@@ -42,17 +49,28 @@ sealed interface RaftMessage {
      * A member's persistent state.
      *
      * @param logId see {@link LogIdentity}
-     * @param lastIndex -1 for an empty log
+     * @param lastIndex -1 for an empty log. Entries that the member knows to be uncommitted are omitted.
      * @param proven whether the member has passed its own {@link VoteGate}
      * @param confirmedLeader whether it has committed an entry as the leader since it received the probe
      */
-    record MemberState(long logId, long term, long lastTerm, long lastIndex, boolean proven, boolean confirmedLeader)
+    record MemberState(
+            long logId,
+            long term,
+            long lastTerm,
+            long lastIndex,
+            boolean proven,
+            boolean confirmedLeader,
+            List<Recovery> recoveries)
             implements RaftMessage {
         /** The state of a member that has started with an empty disk. */
-        static final MemberState EMPTY = new MemberState(LogIdentity.NONE, 0, 0, -1, false, false);
+        static final MemberState EMPTY = new MemberState(LogIdentity.NONE, 0, 0, -1, false, false, List.of());
 
         MemberState withLogId(long newLogId) {
-            return new MemberState(newLogId, term, lastTerm, lastIndex, proven, confirmedLeader);
+            return new MemberState(newLogId, term, lastTerm, lastIndex, proven, confirmedLeader, recoveries);
+        }
+
+        TermIndex getLastEntry() {
+            return TermIndex.valueOf(lastTerm, lastIndex);
         }
 
         boolean isEmpty() {

@@ -1,7 +1,5 @@
 package dev.bobbin.coordinator.log;
 
-import com.google.common.collect.Maps;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.coordinator.log.RaftMessage.Call;
 import dev.bobbin.coordinator.log.RaftMessage.Operation;
 import dev.bobbin.coordinator.log.RaftMessage.Reply;
@@ -11,15 +9,10 @@ import dev.bobbin.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -36,31 +29,29 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.Message;
-import org.apache.ratis.util.LifeCycle;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Carries Ratis's calls over the cluster's own transport, and checks every call against the {@link VoteGate}. */
 final class RaftRpc implements ServerFactory, RaftServerRpc {
-    private static final Logger LOG = LoggerFactory.getLogger(RaftRpc.class);
-
     private final NodeAddress address;
     private final MemberLinks links;
     private final StartupProof proof;
     private final LogIdentity identity;
-    private final Map<RaftPeerId, Replication> replications = new ConcurrentHashMap<>();
+    private final Followers followers;
+    private final SnapshotReceiver snapshotReceiver;
 
-    @GuardedBy("this")
-    private long receivedSnapshotIndex = -1;
-
-    /** Ratis's state of this member's latest leadership, and of one follower in it. */
-    private record Replication(LeaderState leader, FollowerInfo follower) {}
-
-    RaftRpc(NodeAddress address, MemberLinks links, StartupProof proof, LogIdentity identity) {
+    RaftRpc(
+            NodeAddress address,
+            MemberLinks links,
+            StartupProof proof,
+            LogIdentity identity,
+            Followers followers,
+            SnapshotReceiver snapshotReceiver) {
         this.address = address;
         this.links = links;
         this.proof = proof;
         this.identity = identity;
+        this.followers = followers;
+        this.snapshotReceiver = snapshotReceiver;
     }
 
     /**
@@ -93,14 +84,6 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         return true;
     }
 
-    /** Returns the index up to which each connected follower is known to match. It is valid while this member leads. */
-    Map<RaftPeerId, Long> getConnectedMatchIndexes() {
-        Map<RaftPeerId, Long> matchIndexes = new HashMap<>(Maps.transformValues(
-                replications, replication -> replication.follower().getMatchIndex()));
-        matchIndexes.keySet().retainAll(links.getConnectedPeerIds());
-        return matchIndexes;
-    }
-
     /** Executes a peer's call on the local server. It blocks. */
     Reply serveCall(RaftServer.Division division, Call call) throws IOException {
         identity.checkCaller(call.logId());
@@ -119,7 +102,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
             case INSTALL_SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(call.request());
                 checkLeader(division, request.getLeaderTerm());
-                yield receiveSnapshotChunk(division, request);
+                yield snapshotReceiver.receiveChunk(division, request);
             }
             case START_ELECTION ->
                 server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(call.request()));
@@ -139,33 +122,19 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(
-                callPeer(request.getServerRequest(), Operation.APPEND_ENTRIES, request));
-        Replication replication = Objects.requireNonNull(replications.get(getTargetId(request.getServerRequest())));
-        FollowerInfo follower = replication.follower();
-        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-            // Ratis's appender would report this under the server's lock, which a step-down holds for 5 s
-            // while it waits for that appender to stop. The member cannot vote meanwhile.
-            var _ = replication.leader().onFollowerTerm(follower, reply.getTerm());
-            throw new MemberLinks.CallFailedException(
-                    "%s follows term %d".formatted(follower.getId(), reply.getTerm()));
-        }
-        if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
-                && reply.getNextIndex() <= follower.getMatchIndex()) {
-            // Ratis never lowers a match index, so it would not send an old or empty disk the entries that it lost.
-            LOG.warn(
-                    "{} has lost log entries from index {} on; sending them again",
-                    follower.getId(),
-                    reply.getNextIndex());
-            follower.setSnapshotIndex(org.apache.ratis.server.raftlog.RaftLog.INVALID_LOG_INDEX);
-        }
-        return reply;
+        RaftRpcRequestProto header = request.getServerRequest();
+        return followers.appendEntries(
+                getTargetId(header),
+                request,
+                () -> AppendEntriesReplyProto.parseFrom(callPeer(header, Operation.APPEND_ENTRIES, request)));
     }
 
     @Override
     public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
-        return InstallSnapshotReplyProto.parseFrom(
-                callPeer(request.getServerRequest(), Operation.INSTALL_SNAPSHOT, request));
+        RaftRpcRequestProto header = request.getServerRequest();
+        return followers.installSnapshot(
+                getTargetId(header),
+                () -> InstallSnapshotReplyProto.parseFrom(callPeer(header, Operation.INSTALL_SNAPSHOT, request)));
     }
 
     @Override
@@ -177,7 +146,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-        replications.put(follower.getId(), new Replication(state, follower));
+        followers.addFollower(server, state, follower);
         return ServerFactory.super.newLogAppender(server, state, follower);
     }
 
@@ -209,21 +178,6 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
 
     @Override
     public void close() {}
-
-    /** Ratis never loads a snapshot that arrives while it loads another, and then applies no entry again. The leader retries. */
-    private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
-            RaftServer.Division division, InstallSnapshotRequestProto request) throws IOException {
-        if (division.getInfo().getLastAppliedIndex() < receivedSnapshotIndex
-                || division.getStateMachine().getLifeCycleState() == LifeCycle.State.STARTING) {
-            throw new MemberLinks.CallFailedException(
-                    "The member is still loading the snapshot at index " + receivedSnapshotIndex);
-        }
-        InstallSnapshotReplyProto reply = division.getRaftServer().installSnapshot(request);
-        if (request.getSnapshotChunk().getDone() && reply.getResult() == InstallSnapshotResult.SUCCESS) {
-            receivedSnapshotIndex = request.getSnapshotChunk().getTermIndex().getIndex();
-        }
-        return reply;
-    }
 
     private RequestVoteRequestProto checkVote(RequestVoteRequestProto request) throws IOException {
         VoteGate gate = proof.awaitGate();

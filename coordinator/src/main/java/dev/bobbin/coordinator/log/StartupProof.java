@@ -14,19 +14,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Probes the other coordinators after a start until it has a {@link VoteGate}. Until then the member neither votes nor
- * accepts entries.
+ * accepts entries. It keeps probing until its own log satisfies the gate, since the peer that has the gate's last entry may stop.
  */
 final class StartupProof {
     private static final Logger LOG = LoggerFactory.getLogger(StartupProof.class);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
+    private static final Duration CATCH_UP_PROBE_INTERVAL = Duration.ofMillis(100);
+    private static final Duration RECONNECTION_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration LEADER_CONFIRMATION_DELAY = Duration.ofSeconds(1);
     private static final Duration RECOVERY_REPORT_DELAY = Duration.ofSeconds(60);
     private static final Duration CANDIDACY_STAGGER = Duration.ofMillis(150);
@@ -39,6 +43,9 @@ final class StartupProof {
     private final LogIdentity identity;
     private final CountDownLatch opened = new CountDownLatch(1);
     private volatile @Nullable VoteGate gate;
+    /** Whether no connected member has a log for which the gate allows a vote. */
+    private volatile boolean gateUnsatisfiable;
+
     private volatile boolean recoveryRequired;
     private volatile boolean logsDiffer;
     private volatile long openedNanos;
@@ -57,10 +64,10 @@ final class StartupProof {
 
     /** Returns why this member cannot vote, if it cannot. */
     Optional<String> findProblem() {
-        if (isProven()) {
+        if (canVote()) {
             return Optional.empty();
         }
-        if (logsDiffer) {
+        if (logsDiffer && !isProven()) {
             return Optional.of(
                     CoordinatorErrorCode.COORDINATOR_RECOVERY_REQUIRED.name()
                             + ": the coordinators have different logs, and this one has the log ID "
@@ -97,43 +104,112 @@ final class StartupProof {
                 CANDIDACY_STAGGER.multipliedBy(memberIndex).minusNanos(System.nanoTime() - openedNanos));
     }
 
-    /** Returns when the gate exists or the thread is interrupted. */
-    void probePeers(MemberState self) throws IOException {
-        long startNanos = System.nanoTime();
+    /** Returns when this member's log satisfies its gate, or the thread is interrupted. */
+    void probePeers(Supplier<MemberState> ownState) throws IOException {
         Map<RaftPeerId, MemberState> peers = new HashMap<>();
         try {
-            while (true) {
-                Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-                links.getConnectedPeerIds()
-                        .forEach(peerId -> probePeer(peerId, elapsed.compareTo(LEADER_CONFIRMATION_DELAY) > 0)
-                                .ifPresent(state -> peers.put(peerId, state)));
-                openedNanos = System.nanoTime();
-                Optional<VoteGate> created =
-                        VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), peerCount, false);
-                if (created.isEmpty() && Files.exists(directory.getRecoveryFile())) {
-                    created = recoverLog(self, peers);
-                }
-                if (created.isPresent()) {
-                    identity.adoptLogId(created.get().logId());
-                    Files.deleteIfExists(directory.getRecoveryFile());
-                    gate = created.get();
-                    break;
-                }
-                logsDiffer = peers.values().stream()
-                        .anyMatch(peer -> LogIdentity.isForeign(identity.getLogId(), peer.logId())
-                                || peers.values().stream()
-                                        .anyMatch(other -> LogIdentity.isForeign(peer.logId(), other.logId())));
-                if (!recoveryRequired && elapsed.compareTo(RECOVERY_REPORT_DELAY) > 0) {
-                    recoveryRequired = true;
-                    LOG.error("{}", findProblem().orElseThrow());
-                }
-                Thread.sleep(PROBE_INTERVAL);
-            }
-            LOG.info("This coordinator takes part in Raft within {}; its own state is {}", gate, self);
-            opened.countDown();
-
+            awaitCatchUp(ownState, peers, createFirstGate(ownState.get(), peers));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private VoteGate createFirstGate(MemberState self, Map<RaftPeerId, MemberState> peers)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            updatePeerStates(peers, elapsed.compareTo(LEADER_CONFIRMATION_DELAY) > 0);
+            for (MemberState peer : peers.values()) {
+                followRecoveries(self, peer);
+            }
+            openedNanos = System.nanoTime();
+            Optional<VoteGate> created =
+                    VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), peerCount, false);
+            if (created.isEmpty() && Files.exists(directory.getRecoveryFile())) {
+                created = recoverLog(self, peers);
+            }
+            if (created.isPresent()) {
+                identity.adoptLogId(created.get().logId());
+                for (MemberState peer : peers.values()) {
+                    if (peer.logId() == identity.getLogId()) {
+                        identity.addRecoveries(peer.recoveries());
+                    }
+                }
+                openGate(created.get(), self);
+                return created.get();
+            }
+            logsDiffer = peers.values().stream()
+                    .anyMatch(peer -> LogIdentity.isForeign(identity.getLogId(), peer.logId())
+                            || peers.values().stream()
+                                    .anyMatch(other -> LogIdentity.isForeign(peer.logId(), other.logId())));
+            reportProblem(elapsed);
+            Thread.sleep(PROBE_INTERVAL);
+        }
+    }
+
+    /** Lowers the gate when the peers report that an entry was never committed, or when the operator gives up the peer that has it. */
+    private void awaitCatchUp(Supplier<MemberState> ownState, Map<RaftPeerId, MemberState> peers, VoteGate firstGate)
+            throws IOException, InterruptedException {
+        VoteGate current = firstGate;
+        long satisfiableNanos = System.nanoTime();
+        for (MemberState self = ownState.get(); !current.allowsLog(self.getLastEntry()); self = ownState.get()) {
+            updatePeerStates(peers, false);
+            current = VoteGate.create(self, peers.values(), peerCount, false)
+                    .map(current::withEarlierLastEntry)
+                    .orElse(current);
+            gate = current;
+            Map<RaftPeerId, MemberState> connectedPeers = new HashMap<>(peers);
+            connectedPeers.keySet().retainAll(links.getConnectedPeerIds());
+            if (connectedPeers.values().stream().map(MemberState::getLastEntry).anyMatch(current::allowsLog)) {
+                satisfiableNanos = System.nanoTime();
+            }
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - satisfiableNanos);
+            gateUnsatisfiable = elapsed.compareTo(RECONNECTION_TIMEOUT) > 0;
+            reportProblem(elapsed);
+            if (gateUnsatisfiable && Files.exists(directory.getRecoveryFile())) {
+                Optional<VoteGate> recovered = recoverLog(self, connectedPeers);
+                if (recovered.isPresent()) {
+                    current = recovered.get();
+                    openGate(current, self);
+                }
+            }
+            Thread.sleep(CATCH_UP_PROBE_INTERVAL);
+        }
+        gateUnsatisfiable = false;
+    }
+
+    private boolean canVote() {
+        return isProven() && !gateUnsatisfiable;
+    }
+
+    private void updatePeerStates(Map<RaftPeerId, MemberState> peers, boolean confirmLeadership) {
+        links.getConnectedPeerIds()
+                .forEach(peerId -> probePeer(peerId, confirmLeadership).ifPresent(state -> peers.put(peerId, state)));
+    }
+
+    private void openGate(VoteGate created, MemberState self) throws IOException {
+        Files.deleteIfExists(directory.getRecoveryFile());
+        gate = created;
+        gateUnsatisfiable = false;
+        LOG.info("This coordinator takes part in Raft within {}; its own state is {}", created, self);
+        opened.countDown();
+    }
+
+    private void reportProblem(Duration elapsed) {
+        boolean reported = recoveryRequired;
+        recoveryRequired = elapsed.compareTo(RECOVERY_REPORT_DELAY) > 0;
+        if (recoveryRequired && !reported) {
+            LOG.error("{}", findProblem().orElseThrow());
+        }
+    }
+
+    /** A log that is not more recent than the one that a recovery kept has not diverged from it, and so takes the new ID. */
+    private void followRecoveries(MemberState self, MemberState peer) throws IOException {
+        for (Recovery recovery : peer.recoveries()) {
+            if (recovery.logId() < peer.logId() && recovery.coversLog(self.getLastEntry())) {
+                identity.advanceLogId(recovery);
+            }
         }
     }
 
@@ -144,8 +220,8 @@ final class StartupProof {
         if (memberMissing
                 && ownLogId != LogIdentity.NONE
                 && peers.values().stream().anyMatch(peer -> peer.logId() == ownLogId + 1)) {
-            // An earlier attempt has advanced only the peer.
-            identity.advanceLogId(ownLogId);
+            // An earlier attempt has advanced only the peer, for a shorter log. No other log is known to be covered.
+            identity.advanceLogId(new Recovery(ownLogId, 0, -1));
         }
         Optional<VoteGate> created =
                 VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), peerCount, true);
@@ -153,22 +229,24 @@ final class StartupProof {
         if (!memberMissing || logId == LogIdentity.NONE) {
             return created;
         }
+        TermIndex lastEntry = created.orElseThrow().lastEntry();
+        Recovery recovery = new Recovery(logId, lastEntry.getTerm(), lastEntry.getIndex());
         for (RaftPeerId peerId : peers.keySet()) {
             try {
-                var _ = links.call(peerId, new RaftMessage.AdvanceLogId(logId), MemberState.class, PROBE_TIMEOUT);
+                var _ = links.call(peerId, new RaftMessage.AdvanceLogId(recovery), MemberState.class, PROBE_TIMEOUT);
             } catch (IOException e) {
                 LOG.debug("Cannot advance the log ID of {}: {}", peerId, e.getMessage());
                 return Optional.empty();
             }
         }
         identity.adoptLogId(logId);
-        identity.advanceLogId(logId);
+        identity.advanceLogId(recovery);
         return created;
     }
 
     /** Deletes a recovery request that this member does not need, since it would disable the comparison after its next start. */
     void discardUnneededRecoveryRequest() throws IOException {
-        if (isProven()) {
+        if (canVote()) {
             directory.discardRecoveryRequest("this coordinator needs no recovery");
         }
     }

@@ -70,7 +70,7 @@ record VoteGate(long logId, long term, TermIndex lastEntry) {
                 logId,
                 members.stream().mapToLong(MemberState::term).max().orElseThrow(),
                 members.stream()
-                        .map(member -> TermIndex.valueOf(member.lastTerm(), member.lastIndex()))
+                        .map(MemberState::getLastEntry)
                         .max(Comparator.naturalOrder())
                         .orElseThrow()));
     }
@@ -88,8 +88,16 @@ record VoteGate(long logId, long term, TermIndex lastEntry) {
 
     /** Applies to the votes that the member grants, and to the one that it gives itself as a candidate. */
     boolean allowsVote(boolean preVote, long candidateTerm, TermIndex candidateLastEntry) {
-        return (preVote || candidateTerm > term)
-                && (lastEntry.getIndex() < 0 || candidateLastEntry.compareTo(lastEntry) >= 0);
+        return (preVote || candidateTerm > term) && allowsLog(candidateLastEntry);
+    }
+
+    boolean allowsLog(TermIndex candidateLastEntry) {
+        return lastEntry.getIndex() < 0 || candidateLastEntry.compareTo(lastEntry) >= 0;
+    }
+
+    /** Each gate from states that were reported after the start bounds the lost entries, so the lower bound suffices. */
+    VoteGate withEarlierLastEntry(VoteGate other) {
+        return allowsLog(other.lastEntry) ? this : new VoteGate(logId, term, other.lastEntry);
     }
 
     boolean allowsLeader(long leaderTerm) {

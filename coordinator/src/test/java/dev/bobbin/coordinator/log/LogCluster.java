@@ -39,6 +39,7 @@ final class LogCluster implements AutoCloseable {
         final RaftLog log;
         volatile long leadingTerm = -1;
         volatile int installedSnapshotCount;
+        volatile Runnable beforeApply = () -> {};
         private ClusterState state = new ClusterState();
 
         Member(int index) throws IOException {
@@ -47,6 +48,14 @@ final class LogCluster implements AutoCloseable {
             transport = new RpcTransport(configuration, "member" + index, 1);
             log = new RaftLog(configuration, transport, this);
             transport.listen(ports.get(index), List.of(log.getService()));
+        }
+
+        /** Returns the term of the proposal. */
+        long proposeName(String name) {
+            long term = leadingTerm;
+            log.append(new LogEntry(
+                    term, epochMillis, List.of(new WorkerJoined(new WorkerInfo(name, "rack", "host", 1, 1, 1)))));
+            return term;
         }
 
         synchronized Set<String> getNames() {
@@ -68,8 +77,11 @@ final class LogCluster implements AutoCloseable {
         }
 
         @Override
-        public synchronized void onCommitted(LogEntry entry) {
-            state.apply(entry);
+        public void onCommitted(LogEntry entry) {
+            beforeApply.run();
+            synchronized (this) {
+                state.apply(entry);
+            }
         }
 
         @Override
@@ -105,7 +117,7 @@ final class LogCluster implements AutoCloseable {
 
     private final Path root;
     private final Map<String, String> overrides;
-    private final List<Integer> ports = TestSupport.findFreePorts(MEMBER_COUNT);
+    private final List<Integer> ports = new ArrayList<>(TestSupport.findFreePorts(MEMBER_COUNT));
     private final Member[] members = new Member[MEMBER_COUNT];
 
     LogCluster(Path root, Map<String, String> overrides) {
@@ -116,6 +128,13 @@ final class LogCluster implements AutoCloseable {
     /** Applies to the members that start from now on. */
     void setProperty(String key, String value) {
         overrides.put(key, value);
+    }
+
+    /** Applies to the members that start from now on. */
+    void changePorts(int... indexes) {
+        for (int index : indexes) {
+            ports.set(index, TestSupport.findFreePorts(1).getFirst());
+        }
     }
 
     Configuration createConfiguration(int index) {
@@ -189,9 +208,7 @@ final class LogCluster implements AutoCloseable {
             TestSupport.waitUntil(
                     "a member leads", () -> findLeader().map(leaders::add).isPresent());
             Member leader = leaders.getFirst();
-            long term = leader.leadingTerm;
-            leader.log.append(new LogEntry(
-                    term, epochMillis, List.of(new WorkerJoined(new WorkerInfo(name, "rack", "host", 1, 1, 1)))));
+            long term = leader.proposeName(name);
             TestSupport.waitUntil(
                     name + " is committed or the term ends",
                     () -> leader.hasName(name) || leader.leadingTerm != term || term < 0);

@@ -16,6 +16,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.io.ChecksummedFile;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.thread.Polling;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -245,6 +246,21 @@ class RaftLogTest {
         waitUntil("the request to be used up", () -> !Files.exists(logDirectory.getRecoveryFile()));
     }
 
+    /** {@link #recoveryCommandResumesWithOneMemberPermanentlyLost} pins the present behavior. */
+    @Test
+    @ExpectedFailure("restarted-majority-has-no-leader")
+    void majorityElectsALeaderAfterTwoMembersStopAndOneReturns() throws IOException {
+        cluster.stop(leaderIndex, firstFollower);
+        cluster.start(firstFollower);
+        RaftLog restarted = cluster.getMember(firstFollower).log;
+        assertThat(Polling.waitUntil(
+                        Duration.ofSeconds(3),
+                        () -> restarted.findProblem().isEmpty()
+                                && cluster.findLeader().isPresent()))
+                .as("two running members have a leader")
+                .isTrue();
+    }
+
     @Test
     void recoveryRequestIsDiscardedByAMemberThatNeedsNone() throws IOException {
         LogDirectory logDirectory = LogDirectory.from(cluster.createConfiguration(firstFollower));
@@ -319,8 +335,14 @@ class RaftLogTest {
     }
 
     @Test
-    void twoDisksFromBeforeARecoveryDoNotReplaceTheRecoveredLog() throws Exception {
-        startTwoDisksFromBeforeARecovery();
+    void twoDivergedDisksFromBeforeARecoveryDoNotReplaceTheRecoveredLog() throws Exception {
+        Path backup = directory.resolve("backup");
+        cluster.stop(1);
+        cluster.commitName("lost");
+        cluster.stop(0, 2);
+        Files.move(cluster.getDirectory(0), backup);
+        recoverAndRestoreBackup(backup);
+        Thread.sleep(ELECTION_WINDOW);
         assertThat(cluster.findLeader()).isEmpty();
 
         cluster.stop(0, 2);
@@ -333,11 +355,19 @@ class RaftLogTest {
     }
 
     @Test
-    @ExpectedFailure("two-disks-from-before-a-recovery-need-the-operator")
     void recoveredLogContinuesDespiteTwoDisksFromBeforeTheRecovery() throws Exception {
-        startTwoDisksFromBeforeARecovery();
+        Path backup = directory.resolve("backup");
+        cluster.stop(2);
+        cluster.commitName("second");
+        cluster.stop(0, 1);
+        LogCluster.copyDirectory(cluster.getDirectory(0), backup);
+        recoverAndRestoreBackup(backup);
 
-        assertThat(cluster.findLeader()).isPresent();
+        cluster.commitName("last");
+        waitForName("last", 0, 1, 2);
+        for (int index : List.of(0, 1, 2)) {
+            assertThat(cluster.getMember(index).getNames()).containsOnly("first", "second", "acknowledged", "last");
+        }
     }
 
     @Test
@@ -363,10 +393,7 @@ class RaftLogTest {
     }
 
     /** Leaves only member 1 with the recovered log, which has the name "acknowledged". */
-    private void startTwoDisksFromBeforeARecovery() throws Exception {
-        Path backup = directory.resolve("backup");
-        cluster.stop(0, 1, 2);
-        LogCluster.copyDirectory(cluster.getDirectory(0), backup);
+    private void recoverAndRestoreBackup(Path backup) throws IOException {
         LogDirectory.from(cluster.createConfiguration(0)).requestRecovery();
         LogDirectory.from(cluster.createConfiguration(1)).requestRecovery();
         cluster.start(0, 1);
@@ -377,7 +404,6 @@ class RaftLogTest {
         waitUntil("the loss of the majority", () -> cluster.findLeader().isEmpty());
 
         cluster.start(0, 2);
-        Thread.sleep(ELECTION_WINDOW);
     }
 
     /** Returns a term of at least {@code minTerm} in which all members have an entry. */

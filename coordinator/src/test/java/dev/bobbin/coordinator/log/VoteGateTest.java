@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 
 class VoteGateTest {
     private static final long LOG_ID = 100;
-    private static final MemberState OLD_DISK = new MemberState(LOG_ID, 2, 2, 10, false, false);
-    private static final MemberState LONGEST_LOG = new MemberState(LOG_ID, 5, 5, 40, true, false);
-    private static final MemberState HIGHEST_TERM = new MemberState(LOG_ID, 6, 4, 50, true, false);
+    private static final MemberState OLD_DISK = new MemberState(LOG_ID, 2, 2, 10, false, false, List.of());
+    private static final MemberState LONGEST_LOG = new MemberState(LOG_ID, 5, 5, 40, true, false, List.of());
+    private static final MemberState HIGHEST_TERM = new MemberState(LOG_ID, 6, 4, 50, true, false, List.of());
 
     @Test
     void memberActsAsIfItHadTheHighestTermAndTheMostRecentLog() {
@@ -28,7 +28,7 @@ class VoteGateTest {
 
     @Test
     void onePeerSufficesOnlyAsAConfirmedLeaderOrAfterTheRecoveryCommand() {
-        MemberState confirmedLeader = new MemberState(LOG_ID, 5, 5, 41, true, true);
+        MemberState confirmedLeader = new MemberState(LOG_ID, 5, 5, 41, true, true, List.of());
 
         assertThat(VoteGate.create(OLD_DISK, List.of(LONGEST_LOG), 2, false)).isEmpty();
         assertThat(VoteGate.create(OLD_DISK, List.of(confirmedLeader), 2, false))
@@ -39,7 +39,7 @@ class VoteGateTest {
 
     @Test
     void majorityWithALowerLogIdGetsNoGate() {
-        MemberState recovered = new MemberState(LOG_ID + 1, 7, 7, 60, true, false);
+        MemberState recovered = new MemberState(LOG_ID + 1, 7, 7, 60, true, false, List.of());
 
         assertThat(VoteGate.create(OLD_DISK, List.of(LONGEST_LOG, recovered), 2, false))
                 .isEmpty();
@@ -49,7 +49,7 @@ class VoteGateTest {
 
     @Test
     void memberOfAnotherLogCountsAsEmptyAndGetsNoGate() {
-        MemberState foreign = new MemberState(LOG_ID - 1, 9, 9, 900, false, false);
+        MemberState foreign = new MemberState(LOG_ID - 1, 9, 9, 900, false, false, List.of());
 
         assertThat(VoteGate.create(OLD_DISK, List.of(LONGEST_LOG, foreign), 2, false))
                 .contains(new VoteGate(LOG_ID, 5, TermIndex.valueOf(5, 40)));

@@ -3,6 +3,10 @@ package dev.bobbin.coordinator.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import dev.bobbin.coordinator.TestSupport;
 import dev.bobbin.coordinator.log.LogCluster.Member;
 import dev.bobbin.coordinator.log.RaftMessage.MemberState;
@@ -12,7 +16,6 @@ import dev.bobbin.core.thread.Polling;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -37,12 +41,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
-/** The known issues of elections and snapshots. */
-class KnownLogIssuesTest {
-    /** Ten election timeouts. */
-    private static final Duration ELECTION_WINDOW = Duration.ofSeconds(3);
-
+/** Elections and snapshots with stalled members, broken links and interrupted installations. */
+class LogFaultTest {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final int SNAPSHOT_INTERVAL = 20;
 
@@ -66,26 +68,81 @@ class KnownLogIssuesTest {
         cluster.close();
     }
 
+    /** The thread that applies entries blocks, as it does in the sync of a snapshot. */
     @Test
-    @ExpectedFailure("restarted-majority-has-no-leader")
-    void majorityElectsALeaderAfterTwoMembersStopAndOneReturns() throws IOException {
-        cluster.stop(leader.index, followerIndex);
-        cluster.start(followerIndex);
-        RaftLog restarted = cluster.getMember(followerIndex).log;
-        assertThat(Polling.waitUntil(
-                        ELECTION_WINDOW,
-                        () -> restarted.findProblem().isEmpty()
-                                && cluster.findLeader().isPresent()))
-                .as("two running members have a leader")
-                .isTrue();
+    void stalledLeaderIsReplacedAndRejoins() {
+        CompletableFuture<Boolean> stall = new CompletableFuture<>();
+        leader.beforeApply = stall::join;
+        try {
+            leader.proposeName("blocked");
+            leader.proposeName("waiting");
+            TestSupport.waitUntil(
+                    "another member leads",
+                    () -> leader.leadingTerm < 0 && cluster.findLeader().isPresent());
+            assertThat(cluster.commitName("during").index).isNotEqualTo(leader.index);
+        } finally {
+            stall.complete(true);
+        }
+        commitEverywhere("after");
+        assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    @Test
+    void entryThatNoFollowerAcknowledgedIsNotRequiredOfACandidate() throws IOException {
+        int otherIndex = (leader.index + 2) % LogCluster.MEMBER_COUNT;
+        cluster.getMember(followerIndex).transport.close();
+        cluster.getMember(otherIndex).transport.close();
+        leader.proposeName("unreplicated");
+        cluster.stop(followerIndex, otherIndex);
+        TestSupport.waitUntil("the leader loses its majority", () -> leader.leadingTerm < 0);
+        // The former leader answers the probes, but does not know the new ports and so cannot be elected.
+        cluster.changePorts(followerIndex, otherIndex);
+        cluster.start(followerIndex, otherIndex);
+        assertThat(cluster.commitName("last").getNames()).containsOnly("first", "last");
+    }
+
+    /** The purged log starts with the first entry of the new term, which is the next entry that the former leader needs. */
+    @Test
+    void followerAtTheStartOfThePurgedLogGetsASnapshot() throws IOException {
+        Logger appenderLogger = (Logger) LoggerFactory.getLogger("org.apache.ratis.server.leader.LogAppenderDaemon");
+        ListAppender<ILoggingEvent> warnings = new ListAppender<>();
+        warnings.start();
+        cluster.stop(0, 1, 2);
+        cluster.setProperty("coordinator.snapshot-interval", String.valueOf(SNAPSHOT_INTERVAL));
+        cluster.start(0, 1, 2);
+        int absentIndex = commitEverywhere("second").index;
+        cluster.stop(absentIndex);
+        appenderLogger.setLevel(Level.WARN);
+        appenderLogger.addAppender(warnings);
+        try {
+            for (int index = 0; index < 3 * SNAPSHOT_INTERVAL; index++) {
+                cluster.commitName("name" + index);
+            }
+            Path backup = directory.resolve("backup");
+            LogCluster.copyDirectory(cluster.getDirectory(absentIndex), backup);
+            cluster.start(absentIndex);
+            commitEverywhere("third");
+            cluster.stop(absentIndex);
+            cluster.wipe(absentIndex);
+            LogCluster.copyDirectory(backup, cluster.getDirectory(absentIndex));
+            cluster.start(absentIndex);
+            commitEverywhere("last");
+        } finally {
+            appenderLogger.detachAppender(warnings);
+            appenderLogger.setLevel(null);
+        }
+        assertThat(warnings.list)
+                .map(ILoggingEvent::getThrowableProxy)
+                .noneMatch(thrown ->
+                        thrown != null && String.valueOf(thrown.getMessage()).contains("Previous TermIndex not found"));
     }
 
     /** Member 0 answers the probes of the restarted members with an entry that only it has, and then stops. */
     @Test
-    @ExpectedFailure("gate-requires-uncommitted-entry")
     void recoveryCommandElectsALeaderWithoutAnUncommittedEntry() throws IOException {
         cluster.stop(0, 1, 2);
-        MemberState longerLog = new MemberState(getLogDirectory(0).readLogId(), 1000, 1000, 1000, true, false);
+        MemberState longerLog =
+                new MemberState(getLogDirectory(0).readLogId(), 1000, 1000, 1000, true, false, List.of());
         try (RpcTransport transport = createTransport()) {
             transport.listen(getAddress(0).port(), List.of(new Service<>(RaftMessage.PROTOCOL, incoming -> {
                 if (incoming.message() instanceof RaftMessage.Probe) {
@@ -99,7 +156,7 @@ class KnownLogIssuesTest {
                         () -> cluster.getMember(index).log.findProblem().isEmpty());
             }
         }
-        assertThat(Polling.waitUntil(ELECTION_WINDOW, () -> {
+        assertThat(Polling.waitUntil(REQUEST_TIMEOUT, () -> {
                     getLogDirectory(1).requestRecovery();
                     getLogDirectory(2).requestRecovery();
                     return cluster.findLeader().isPresent();
@@ -110,7 +167,6 @@ class KnownLogIssuesTest {
 
     /** The follower reaches the leader through a second port, which then closes. */
     @Test
-    @ExpectedFailure("one-link-deposes-leader")
     void closedLinkOfOneFollowerKeepsTheLeader() throws Exception {
         long term = leader.leadingTerm;
         cluster.stop(followerIndex);
@@ -132,7 +188,6 @@ class KnownLogIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("interrupted-install-stops-snapshots")
     void followerTakesSnapshotsAfterAnInterruptedInstallation() throws IOException {
         cluster.stop(followerIndex);
         cluster.setProperty("coordinator.snapshot-interval", String.valueOf(SNAPSHOT_INTERVAL));

@@ -1,0 +1,169 @@
+package dev.bobbin.coordinator.log;
+
+import static org.apache.ratis.server.raftlog.RaftLog.INVALID_LOG_INDEX;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ratis's state of the followers in this member's latest leadership, and the corrections that its log appender needs. */
+final class Followers {
+    private static final Logger LOG = LoggerFactory.getLogger(Followers.class);
+    private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofMillis(100);
+
+    @FunctionalInterface
+    interface PeerCall<R> {
+        R send() throws IOException;
+    }
+
+    private record Replication(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        /** Returns whether the entry before {@code nextIndex} is purged, so that a request cannot name its term. */
+        boolean isPreviousEntryPurged(long nextIndex) {
+            SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+            return snapshot != null
+                    && nextIndex > 0
+                    && nextIndex <= snapshot.getIndex()
+                    && division.getRaftLog().getTermIndex(nextIndex - 1) == null;
+        }
+
+        /**
+         * Ratis's appender would report this under the server's lock, which a step-down holds for 5 s while it waits for that appender to
+         * stop. The member cannot vote meanwhile. Returns the exception that hides the reply from the appender.
+         */
+        IOException reportHigherTerm(long term) {
+            var _ = leader.onFollowerTerm(follower, term);
+            return new MemberLinks.CallFailedException("%s follows term %d".formatted(follower.getId(), term));
+        }
+
+        /** Returns the reply of an empty follower, to which Ratis sends a snapshot. */
+        AppendEntriesReplyProto requireSnapshot() {
+            follower.setSnapshotIndex(INVALID_LOG_INDEX);
+            return AppendEntriesReplyProto.newBuilder()
+                    .setResult(AppendResult.INCONSISTENCY)
+                    .setNextIndex(0)
+                    .setFollowerCommit(follower.getCommitIndex())
+                    .build();
+        }
+    }
+
+    private final MemberLinks links;
+    private final Map<RaftPeerId, Replication> replications = new ConcurrentHashMap<>();
+    private volatile long latestTerm = -1;
+    private volatile long stoppedTerm = -1;
+
+    Followers(MemberLinks links) {
+        this.links = links;
+    }
+
+    void addFollower(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        latestTerm = division.getInfo().getCurrentTerm();
+        replications.put(follower.getId(), new Replication(division, leader, follower));
+    }
+
+    /** Returns the index up to which each connected follower is known to match. It is valid while this member leads. */
+    Map<RaftPeerId, Long> getConnectedMatchIndexes() {
+        Map<RaftPeerId, Long> matchIndexes = new HashMap<>(getMatchIndexes());
+        matchIndexes.keySet().retainAll(links.getConnectedPeerIds());
+        return matchIndexes;
+    }
+
+    long getMaxMatchIndex() {
+        return getMatchIndexes().values().stream().reduce(INVALID_LOG_INDEX, Math::max);
+    }
+
+    /**
+     * Returns {@code lastEntry}, or an earlier entry if this process has led its term, has stepped down, and got no acknowledgement of the
+     * later ones. Only the leader of a later term can commit those, and then it has them itself.
+     */
+    @Nullable
+    TermIndex omitUnreplicatedEntries(RaftServer.Division division, @Nullable TermIndex lastEntry) {
+        if (lastEntry == null || division.getInfo().isLeader() || lastEntry.getTerm() != latestTerm) {
+            return lastEntry;
+        }
+        long index = Math.max(getMaxMatchIndex(), division.getRaftLog().getLastCommittedIndex());
+        TermIndex replicated = index < 0 ? null : division.getRaftLog().getTermIndex(index);
+        return replicated != null && replicated.getTerm() == lastEntry.getTerm() ? replicated : lastEntry;
+    }
+
+    /** Sends no more entries or heartbeats of {@code term}. Unlike a step-down, this needs neither the disk nor a lock. */
+    void stopReplication(long term) {
+        stoppedTerm = term;
+    }
+
+    AppendEntriesReplyProto appendEntries(
+            RaftPeerId followerId, AppendEntriesRequestProto request, PeerCall<AppendEntriesReplyProto> call)
+            throws IOException {
+        if (request.getLeaderTerm() <= stoppedTerm) {
+            throw new MemberLinks.CallFailedException("This member has given up term " + stoppedTerm);
+        }
+        Replication replication = getReplication(followerId);
+        FollowerInfo follower = replication.follower();
+        // Without the previous entry, the reply to a heartbeat would count the follower's unverified entries as
+        // matching.
+        if (replication.isPreviousEntryPurged(follower.getNextIndex())) {
+            return replication.requireSnapshot();
+        }
+        AppendEntriesReplyProto reply;
+        try {
+            reply = call.send();
+        } catch (MemberLinks.CallFailedException e) {
+            if (replication.isPreviousEntryPurged(follower.getNextIndex())) {
+                return replication.requireSnapshot();
+            }
+            throw e;
+        }
+        if (reply.getResult() == AppendResult.NOT_LEADER) {
+            throw replication.reportHigherTerm(reply.getTerm());
+        }
+        if (reply.getResult() == AppendResult.INCONSISTENCY && reply.getNextIndex() <= follower.getMatchIndex()) {
+            // Ratis never lowers a match index, so it would not send an old or empty disk the entries that it lost.
+            LOG.warn("{} has lost log entries from index {} on; sending them again", followerId, reply.getNextIndex());
+            follower.setSnapshotIndex(INVALID_LOG_INDEX);
+        }
+        // Ratis sends a snapshot only if the next entry itself is purged, and otherwise fails its appender.
+        return replication.isPreviousEntryPurged(reply.getNextIndex()) ? replication.requireSnapshot() : reply;
+    }
+
+    InstallSnapshotReplyProto installSnapshot(RaftPeerId followerId, PeerCall<InstallSnapshotReplyProto> call)
+            throws IOException {
+        try {
+            InstallSnapshotReplyProto reply = call.send();
+            if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+                throw getReplication(followerId).reportHigherTerm(reply.getTerm());
+            }
+            return reply;
+        } catch (MemberLinks.CallFailedException e) {
+            // Ratis retries at once, and would use a whole core for as long as the follower is down.
+            Uninterruptibles.sleepUninterruptibly(SNAPSHOT_RETRY_DELAY);
+            throw e;
+        }
+    }
+
+    private Replication getReplication(RaftPeerId followerId) {
+        return Objects.requireNonNull(replications.get(followerId));
+    }
+
+    private Map<RaftPeerId, Long> getMatchIndexes() {
+        return Maps.transformValues(
+                replications, replication -> replication.follower().getMatchIndex());
+    }
+}
