@@ -29,6 +29,7 @@ public final class PlanningThreads {
 
     private static final int LONG_JOB_CORE_COUNT =
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+    private static final PlanningHeapGuard HEAP_GUARD = new PlanningHeapGuard(new JvmHeap());
     private static final AtomicInteger LONG_JOB_COUNT = new AtomicInteger();
     private static final ExecutorService EXECUTOR =
             Executors.newCachedThreadPool(PollingThread.createFactory("planner-", STACK_SIZE_BYTES));
@@ -54,6 +55,7 @@ public final class PlanningThreads {
     }
 
     private static final class Throttle implements AutoCloseable {
+        private final PlanningHeapGuard.Job memory = HEAP_GUARD.startJob();
         private long sliceStartNanos = System.nanoTime();
         private int sliceCount;
 
@@ -64,6 +66,7 @@ public final class PlanningThreads {
             if (System.nanoTime() - sliceStartNanos < TIME_SLICE_NANOS) {
                 return;
             }
+            memory.checkHeap();
             if (++sliceCount == LONG_JOB_SLICE_COUNT) {
                 LONG_JOB_COUNT.incrementAndGet();
             }
@@ -76,6 +79,7 @@ public final class PlanningThreads {
 
         @Override
         public void close() {
+            memory.close();
             if (sliceCount >= LONG_JOB_SLICE_COUNT) {
                 LONG_JOB_COUNT.decrementAndGet();
             }

@@ -89,6 +89,9 @@ public final class JvmOptions {
                     case COORDINATOR ->
                         List.of(
                                 "-XX:+UseG1GC",
+                                // Marking starts early, so that garbage alone does not make planning force a full
+                                // collection.
+                                "-XX:-G1UseAdaptiveIHOP",
                                 "-Xms256m",
                                 formatSize("-Xmx", scaleMemory(4, 16 * GIB)),
                                 "-XX:+ExitOnOutOfMemoryError");

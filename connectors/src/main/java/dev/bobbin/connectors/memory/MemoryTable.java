@@ -2,7 +2,6 @@ package dev.bobbin.connectors.memory;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import dev.bobbin.connectors.ColumnStatistics;
 import dev.bobbin.connectors.CountedTable;
 import dev.bobbin.connectors.ScanRequest;
@@ -12,6 +11,7 @@ import dev.bobbin.connectors.scan.FilteringScan;
 import dev.bobbin.connectors.scan.RowObjectSource;
 import dev.bobbin.connectors.statistics.ColumnSample;
 import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchBuilder;
@@ -22,6 +22,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -34,6 +35,9 @@ import java.util.stream.IntStream;
 public final class MemoryTable extends CountedTable implements Table {
     private static final byte[] HANDLE_PAYLOAD = "memory".getBytes(UTF_8);
     private static final int ROWS_PER_SPLIT = 4096;
+    /** A split ends with the first row that takes its text past this size. */
+    private static final long TARGET_SPLIT_BYTES = 1 << 20;
+
     private static final int MAX_SAMPLE_ROW_COUNT = 4096;
     private static final long VOLATILE_ROW_COUNT_ESTIMATE = 1000;
 
@@ -121,12 +125,30 @@ public final class MemoryTable extends CountedTable implements Table {
     public List<Split> listSplits(List<Column> scannedColumns, Expression filter) {
         Expression tableFilter = Expressions.mapColumns(filter, index -> columns.indexOf(scannedColumns.get(index)));
         List<List<Value>> rows = projectRows(supplier.getRows(tableFilter), columns, scannedColumns);
-        return Lists.partition(rows, ROWS_PER_SPLIT).stream()
+        return partitionRows(rows).stream()
                 .map(splitRows -> {
+                    ThreadControl.yieldIfNeeded();
                     byte[] payload = RecordCodec.encode(new SplitRows(scannedColumns, splitRows));
                     return new Split(payload.length, splitRows.size(), payload);
                 })
                 .toList();
+    }
+
+    private static List<List<List<Value>>> partitionRows(List<List<Value>> rows) {
+        List<List<List<Value>>> parts = new ArrayList<>();
+        int start = 0;
+        long textBytes = 0;
+        for (int end = 1; end <= rows.size(); end++) {
+            for (Value value : rows.get(end - 1)) {
+                textBytes += value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0;
+            }
+            if (end == rows.size() || end - start == ROWS_PER_SPLIT || textBytes >= TARGET_SPLIT_BYTES) {
+                parts.add(rows.subList(start, end));
+                start = end;
+                textBytes = 0;
+            }
+        }
+        return parts;
     }
 
     private static List<List<Value>> projectRows(List<List<Value>> rows, List<Column> source, List<Column> target) {

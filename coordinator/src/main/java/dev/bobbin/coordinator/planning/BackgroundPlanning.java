@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,8 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
 
     private final Planner planner;
     private final SpoolClient spoolClient;
+    private final PlanningAdmission statementAdmission =
+            new PlanningAdmission(Runtime.getRuntime().maxMemory() / 4);
     private final PlanningQueue statementQueue = new PlanningQueue("statement-planner-");
     /** Statements and steps have separate queues, so that a burst of new statements does not stall running queries. */
     private final PlanningQueue stepQueue = new PlanningQueue("step-planner-");
@@ -82,7 +85,9 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
     public CompletableFuture<StatementPlan> planStatement(QueryRegistered query, @Nullable PlanningLimits limits) {
         QueryId queryId = query.queryId();
         AtomicReference<CachedInputs> cache = getCache(queryId);
-        return statementQueue.submit(queryId, () -> switch (planner.plan(query.sql(), query.session())) {
+        BiConsumer<CompletableFuture<?>, Runnable> admission =
+                (result, start) -> statementAdmission.admitStatement(query, result, start);
+        return statementQueue.submit(queryId, admission, () -> switch (planner.plan(query.sql(), query.session())) {
             case PlannedStatement.Query planned ->
                 limits == null ? new NeedsLimits() : planFirstStep(query, planned, null, limits, cache);
             case PlannedStatement.Write write ->

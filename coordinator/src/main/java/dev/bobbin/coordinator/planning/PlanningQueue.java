@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,12 @@ final class PlanningQueue implements AutoCloseable {
     }
 
     <T> CompletableFuture<T> submit(QueryId queryId, Supplier<T> job) {
+        return submit(queryId, (_, start) -> start.run(), job);
+    }
+
+    /** @param admission gets the job's result, and the action that queues the job */
+    <T> CompletableFuture<T> submit(
+            QueryId queryId, BiConsumer<CompletableFuture<?>, Runnable> admission, Supplier<T> job) {
         CompletableFuture<T> result = new CompletableFuture<>();
         pendingResults.put(queryId, result);
         var _ = result.whenComplete((_, thrown) -> {
@@ -47,7 +54,8 @@ final class PlanningQueue implements AutoCloseable {
                 LOG.error("Planning of query {} failed", queryId, thrown.getCause());
             }
         });
-        return result.completeAsync(job, completion -> slots.execute(() -> runInSlot(completion, result)));
+        return result.completeAsync(
+                job, completion -> admission.accept(result, () -> slots.execute(() -> runInSlot(completion, result))));
     }
 
     /** Stops the queued and running jobs of the query. Their results fail with a {@link CancellationException}. */

@@ -30,6 +30,8 @@ import dev.bobbin.coordinator.state.LogRecord.SpoolNodeRegistered;
 import dev.bobbin.coordinator.state.LogRecord.StageReleased;
 import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
 import dev.bobbin.coordinator.state.LogRecord.TaskCommitted;
+import dev.bobbin.coordinator.state.LogRecord.TrialPassed;
+import dev.bobbin.coordinator.state.LogRecord.TrialStarted;
 import dev.bobbin.coordinator.state.LogRecord.WinnerAbsent;
 import dev.bobbin.coordinator.state.LogRecord.WinnerRestored;
 import dev.bobbin.coordinator.state.LogRecord.WorkerForgotten;
@@ -258,12 +260,16 @@ public final class ClusterState {
             case LeaderElected elected -> {
                 leader = elected;
                 chunks.clear();
-                queries.values().forEach(query -> query.recordElection(epochMillis, effects));
+                recordElection(epochMillis, effects);
             }
             case ResumptionStarted started ->
                 started.queryIds().forEach(queryId -> findQuery(queryId).ifPresent(Query::startResumption));
             case ResumptionCompleted completed ->
                 completed.queryIds().forEach(queryId -> findQuery(queryId).ifPresent(Query::completeResumption));
+            case TrialStarted(List<QueryId> queryIds) ->
+                queryIds.forEach(queryId -> findQuery(queryId).ifPresent(query -> query.startTrial(epochMillis)));
+            case TrialPassed(List<QueryId> queryIds) ->
+                queryIds.forEach(queryId -> findQuery(queryId).ifPresent(query -> query.clearSuspicion(epochMillis)));
             case Barrier _ -> {}
             case ClockStepped(long stepMillis) -> queries.values().forEach(query -> query.excludeClockStep(stepMillis));
             case Chunk chunk -> chunks.add(chunk);
@@ -336,6 +342,21 @@ public final class ClusterState {
             case StageReleased released ->
                 findQuery(released.queryId())
                         .ifPresent(query -> query.releaseConsumedStage(released.stageId(), effects));
+        }
+    }
+
+    /** A failover during a trial is evidence against no other query, and one before any trial clears the suspects too. */
+    private void recordElection(long epochMillis, EntryEffects effects) {
+        List<Suspicion> suspects = queries.values().stream()
+                .filter(query -> !query.hasEnded())
+                .map(Query::getSuspicion)
+                .filter(Suspicion::isSuspect)
+                .toList();
+        boolean beforeTrial = suspects.stream().allMatch(Suspicion::awaitsTrial);
+        for (Query query : queries.values()) {
+            boolean unrelated =
+                    !suspects.isEmpty() && (beforeTrial || !query.getSuspicion().isSuspect());
+            query.recordElection(epochMillis, unrelated, effects);
         }
     }
 

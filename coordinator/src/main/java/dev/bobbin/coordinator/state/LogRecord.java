@@ -71,6 +71,12 @@ public sealed interface LogRecord {
     /** The leader has survived the resumption of these queries. */
     record ResumptionCompleted(List<QueryId> queryIds) implements LogRecord {}
 
+    /** The leader is about to resume these suspects. See {@link Suspicion}. */
+    record TrialStarted(List<QueryId> queryIds) implements LogRecord {}
+
+    /** The leader has survived the trial of these suspects. */
+    record TrialPassed(List<QueryId> queryIds) implements LogRecord {}
+
     /** @param gatewayWaitMillis counts toward the query's age; null if no gateway submitted it, so that it needs no commit lease */
     record QueryRegistered(
             QueryId queryId,

@@ -60,6 +60,7 @@ public final class Query {
             @Nullable Change change,
             @Nullable Outcome outcome,
             Resumption resumption,
+            Suspicion suspicion,
             Delivery delivery,
             @Nullable Failure resultReleaseReason) {}
 
@@ -77,6 +78,7 @@ public final class Query {
     private @Nullable Change change;
     private @Nullable Outcome outcome;
     private Resumption resumption;
+    private Suspicion suspicion;
     private Delivery delivery;
     private @Nullable Failure resultReleaseReason;
 
@@ -94,6 +96,7 @@ public final class Query {
                 null,
                 null,
                 Resumption.COMPLETE,
+                Suspicion.createCleared(0, epochMillis),
                 Delivery.INITIAL,
                 null));
     }
@@ -110,6 +113,7 @@ public final class Query {
         change = snapshot.change();
         outcome = snapshot.outcome();
         resumption = snapshot.resumption();
+        suspicion = snapshot.suspicion();
         delivery = snapshot.delivery();
         resultReleaseReason = snapshot.resultReleaseReason();
         snapshot.stages().forEach(stage -> stages.add(new StageState(stage)));
@@ -293,6 +297,10 @@ public final class Query {
         return resumption;
     }
 
+    public Suspicion getSuspicion() {
+        return suspicion;
+    }
+
     /** Returns why the spooled result was freed before the query expired. */
     public Optional<Failure> findResultReleaseReason() {
         return Optional.ofNullable(resultReleaseReason);
@@ -327,13 +335,36 @@ public final class Query {
         }
     }
 
-    void recordElection(long epochMillis, EntryEffects effects) {
+    /** @param unrelated whether the failover is known to have another cause than this query */
+    void recordElection(long epochMillis, boolean unrelated, EntryEffects effects) {
         resumption = hasEnded() ? Resumption.COMPLETE : resumption.afterElection();
-        if (resumption.interruptionCount() >= Resumption.MAX_INTERRUPTION_COUNT) {
+        if (hasEnded() || hasPreparedChange() || unrelated) {
+            clearSuspicion(epochMillis);
+        } else {
+            suspicion = suspicion.afterElection(countProgress(), epochMillis, !resumption.inProgress());
+        }
+        if (suspicion.isSuspect()) {
+            completeResumption();
+        }
+        if (resumption.interruptionCount() >= Resumption.MAX_INTERRUPTION_COUNT
+                || suspicion.getFailedTrialCount() >= Suspicion.MAX_FAILED_TRIAL_COUNT) {
             String message = "%d consecutive leaders stopped while they resumed query %s"
-                    .formatted(resumption.interruptionCount(), getId());
+                    .formatted(Math.max(resumption.interruptionCount(), suspicion.getFailedTrialCount()), getId());
             fail(Failure.of(CoordinatorErrorCode.QUERY_CAUSED_FAILOVERS, message), epochMillis, effects);
         }
+    }
+
+    /** Returns a number that grows with each planned step and each task's first save, and so only finitely often. */
+    long countProgress() {
+        return stages.size() + sumTotals(StageTotals::completedTaskCount);
+    }
+
+    void startTrial(long epochMillis) {
+        suspicion = suspicion.startTrial(epochMillis);
+    }
+
+    void clearSuspicion(long epochMillis) {
+        suspicion = Suspicion.createCleared(countProgress(), epochMillis);
     }
 
     void startResumption() {
@@ -540,6 +571,7 @@ public final class Query {
                 change,
                 outcome,
                 resumption,
+                suspicion,
                 delivery,
                 resultReleaseReason);
     }

@@ -38,7 +38,7 @@ public final class RuntimeTables implements Catalog {
             .addText("state", QueryStatus::state)
             .addText("user", query -> query.session().user())
             .addText("source", query -> query.session().source())
-            .addText("query", QueryStatus::sql)
+            .addLongText("query", QueryStatus::sql)
             .addText("resource_group", QueryStatus::resourceGroup)
             .addText("wait_reason", QueryStatus::waitReason)
             .addTimestamp("created", query -> query.statistics().createdEpochMillis())
@@ -60,7 +60,7 @@ public final class RuntimeTables implements Catalog {
             .addBigint("spilled_bytes", query -> query.statistics().spilledBytes())
             .addText("error_type", query -> readFailure(query.failure(), Failure::type))
             .addText("error_code", query -> readFailure(query.failure(), Failure::name))
-            .addText("error_message", query -> readFailure(query.failure(), Failure::message));
+            .addLongText("error_message", query -> readFailure(query.failure(), Failure::message));
 
     private static final SystemTable<AttemptStatus> ATTEMPTS = new SystemTable<AttemptStatus>("task_attempts")
             .addText("query_id", attempt -> attempt.attemptId().taskId().queryId())
@@ -79,7 +79,7 @@ public final class RuntimeTables implements Catalog {
             .addBigint("output_row_count", AttemptStatus::outputRowCount)
             .addBigint("output_bytes", AttemptStatus::outputBytes)
             .addText("error_code", attempt -> readFailure(attempt.failure(), Failure::name))
-            .addText("error_message", attempt -> readFailure(attempt.failure(), Failure::message));
+            .addLongText("error_message", attempt -> readFailure(attempt.failure(), Failure::message));
 
     private static final SystemTable<NodeStatus> NODES = new SystemTable<NodeStatus>("nodes")
             .addText("node_id", NodeStatus::nodeId)

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.Query;
+import dev.bobbin.core.error.Failure;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -15,6 +17,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A query that makes the scheduler throw, stops leaders or exhausts memory fails alone. */
 class QueryIsolationTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+
     private final SimulatedCluster cluster = SimulatedCluster.start(new ClusterOptions());
 
     @ParameterizedTest
@@ -71,6 +75,71 @@ class QueryIsolationTest {
         assertThat(cluster.log.getTerm()).isEqualTo(1 + 9);
         assertThat(cluster.getLeaderRequests().listQueries())
                 .noneMatch(status -> String.valueOf(status.waitReason()).contains("resumption"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 20"})
+    void queriesThatStopEveryLeaderThreeSecondsAfterTheirResumptionFailAlone(int defectiveCount, int innocentCount) {
+        QuerySpec spec = QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 1, List.of(0), innocentCount == 0 ? 600_000 : HOUR_MILLIS));
+        List<SimulatedClient> defective = Stream.generate(() -> cluster.submit(spec))
+                .limit(defectiveCount)
+                .toList();
+        List<SimulatedClient> innocent =
+                Stream.generate(() -> cluster.submit(spec)).limit(innocentCount).toList();
+        cluster.events.runFor(2000);
+
+        for (int crashCount = 0; crashCount < 30; crashCount++) {
+            cluster.events.runUntil(
+                    "the resumption",
+                    60_000L * defectiveCount,
+                    () -> defective.stream().allMatch(SimulatedClient::isDone)
+                            || defective.stream().anyMatch(this::isResumed));
+            cluster.events.runFor(3000);
+            if (defective.stream().allMatch(SimulatedClient::isDone)) {
+                break;
+            }
+            restartLeader();
+        }
+
+        assertThat(defective)
+                .extracting(client -> client.failure)
+                .doesNotContainNull()
+                .extracting(Failure::name)
+                .containsOnly("QUERY_CAUSED_FAILOVERS");
+        assertThat(innocent).noneMatch(SimulatedClient::isDone);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, 3001", "21000, 21001", "100, 8000", "100, 50000"})
+    void longTaskSurvivesUnrelatedCrashesOfTheLeader(long minTermMillis, long maxTermMillis) {
+        int crashCount = 100;
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 2 * HOUR_MILLIS));
+        SplittableRandom random = new SplittableRandom(1);
+
+        for (int index = 0; index < crashCount; index++) {
+            cluster.events.runUntil("a leader", 60_000, () -> cluster.log.getLeader() != null);
+            cluster.events.runFor(random.nextLong(minTermMillis, maxTermMillis));
+            restartLeader();
+        }
+        cluster.events.runUntil("the resumption", 300_000, () -> isResumed(client));
+
+        assertThat(client.isDone()).isFalse();
+    }
+
+    @Test
+    void slowPlanningSurvivesRegularFailoversThatAreLongerThanTheStableTerm() {
+        cluster.options.minPlanningMillis = 30_000;
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 1000));
+
+        for (int failoverCount = 0; failoverCount < 20; failoverCount++) {
+            cluster.events.runFor(25_000);
+            restartLeader();
+        }
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
     }
 
     @Test
@@ -154,6 +223,25 @@ class QueryIsolationTest {
 
         assertThat(client.failure).isNull();
         assertThat(cluster.startedAttempts).hasSize(4);
+    }
+
+    private boolean isResumed(SimulatedClient client) {
+        return cluster.log.getLeader() != null
+                && cluster.checker
+                        .state
+                        .findQuery(client.queryId)
+                        .filter(query ->
+                                !query.hasEnded() && !query.getSuspicion().awaitsTrial())
+                        .map(Query::getResumption)
+                        .filter(resumption -> resumption.inProgress() || resumption.interruptionCount() == 0)
+                        .isPresent();
+    }
+
+    private void restartLeader() {
+        SimulatedCoordinator leader = cluster.log.getLeader();
+        leader.crash(true);
+        cluster.events.runFor(500);
+        leader.start();
     }
 
     private static QuerySpec createWithSecondStage(Behavior behavior) {

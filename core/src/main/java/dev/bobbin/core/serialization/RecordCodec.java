@@ -70,6 +70,28 @@ public final class RecordCodec {
         return runOnSufficientStack(mapper -> write(mapper, value));
     }
 
+    /** Returns whether {@link #encode} gives at most {@code limitBytes}. It keeps no output, and stops at the limit. */
+    public static boolean fitsIn(Object value, long limitBytes) {
+        return encodesWithin(MAPPER, value, limitBytes);
+    }
+
+    /** Like {@link #fitsIn(Object, long)}, for {@link #encodePlan}. */
+    public static boolean planFitsIn(Object value, long limitBytes) {
+        return runOnSufficientStack(mapper -> encodesWithin(mapper, value, limitBytes));
+    }
+
+    private static boolean encodesWithin(SmileMapper mapper, Object value, long limitBytes) {
+        LimitedSink sink = new LimitedSink(limitBytes);
+        try {
+            writeTo(mapper, sink, value);
+        } catch (SerializationException e) {
+            if (!sink.isOverLimit()) {
+                throw e;
+            }
+        }
+        return !sink.isOverLimit();
+    }
+
     /** Decodes the result of {@link #encodePlan}. */
     public static <T> T decodePlan(byte[] bytes, Class<T> type) {
         return runOnSufficientStack(mapper -> read(mapper, bytes, type));

@@ -14,12 +14,14 @@ import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.planner.adaptive.RemainingPlan.ScanRange;
 import dev.bobbin.planner.cost.Costs;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.planner.syntax.QueryLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Cuts a plan into stages, one step at a time, so that each choice is made with the exact sizes of the stages before it.
@@ -31,6 +33,9 @@ public final class AdaptivePlanner {
     /** Without a join, only a table of this size is sampled for the sizes of its values. */
     private static final double MIN_SAMPLED_ROW_COUNT = 1e8;
 
+    /** The heap of a split besides its payload, with its entries in the lists and sets that assign it to a task. */
+    private static final long SPLIT_OVERHEAD_BYTES = 160;
+
     public record Start(QueryInputs inputs, RemainingPlan remainingPlan) {}
 
     private AdaptivePlanner() {}
@@ -41,6 +46,7 @@ public final class AdaptivePlanner {
         Map<TableScan, Integer> inputIds = new HashMap<>();
         List<List<Split>> splitLists = new ArrayList<>();
         List<ScanRange> scans = new ArrayList<>();
+        AtomicLong splitBytes = new AtomicLong();
         boolean hasJoin = PlanTrees.streamNodes(query.plan().root()).anyMatch(Join.class::isInstance);
         boolean exchangesRows = hasJoin
                 || PlanTrees.streamNodes(query.plan().root())
@@ -65,12 +71,22 @@ public final class AdaptivePlanner {
                     ValueCodes.addValues(scan, table, codedValues);
                 }
                 splitLists.add(table.listSplits(scan.columns(), scan.filter()));
+                if (splitBytes.addAndGet(estimateHeapBytes(splitLists.getLast())) > QueryLimits.MAX_PLAN_BYTES) {
+                    throw QueryLimits.createSizeError(
+                            "For this coordinator's heap, the splits of the query's scans", QueryLimits.MAX_PLAN_BYTES);
+                }
                 return splitLists.size() - 1;
             }));
         });
         return new Start(
                 new QueryInputs(limits, settings, splitLists, new ValueCodes(codedValues)),
                 new RemainingPlan(root, scans, List.of(), List.of(), 0));
+    }
+
+    private static long estimateHeapBytes(List<Split> splits) {
+        return splits.stream()
+                .mapToLong(split -> SPLIT_OVERHEAD_BYTES + split.payload().length)
+                .sum();
     }
 
     private static RowSize estimateRowSize(TableScan scan, Table table, boolean hasJoin) {

@@ -16,7 +16,13 @@ public final class Evaluator {
     /** A larger constant stays an expression, because every task descriptor carries the plan. */
     private static final long MAX_LITERAL_SIZE_BYTES = 64 * 1024;
 
+    /** Once the larger constants of a statement total {@link #MAX_FOLDED_BYTES}, only those up to this size are folded. */
+    private static final long SMALL_LITERAL_SIZE_BYTES = 256;
+
+    private static final long MAX_FOLDED_BYTES = 8 << 20;
+
     private final EvaluationContext context;
+    private long foldedBytes;
 
     public Evaluator(Session session) {
         this.context = new EvaluationContext(session, session.randomSeed());
@@ -34,9 +40,14 @@ public final class Evaluator {
         } catch (BobbinException _) {
             return Optional.empty();
         }
-        return result.getLogicalSizeBytes() > MAX_LITERAL_SIZE_BYTES
-                ? Optional.empty()
-                : Optional.of(new Literal(constant.type(), result.getValue(0)));
+        long sizeBytes = result.getLogicalSizeBytes();
+        if (sizeBytes > SMALL_LITERAL_SIZE_BYTES) {
+            if (sizeBytes > Math.min(MAX_LITERAL_SIZE_BYTES, MAX_FOLDED_BYTES - foldedBytes)) {
+                return Optional.empty();
+            }
+            foldedBytes += sizeBytes;
+        }
+        return Optional.of(new Literal(constant.type(), result.getValue(0)));
     }
 
     /** Returns the rows of {@code input} for which {@code predicate} is true. */

@@ -23,6 +23,7 @@ import dev.bobbin.planner.explain.PlanPrinter;
 import dev.bobbin.planner.optimizer.OptimizedPlan;
 import dev.bobbin.planner.optimizer.Optimizer;
 import dev.bobbin.planner.statement.PlannedStatement.Rows;
+import dev.bobbin.planner.syntax.QueryLimits;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
 import io.trino.sql.tree.Explain;
 import io.trino.sql.tree.ExplainFormat;
@@ -148,7 +149,7 @@ final class QueryStatements {
         OptimizedPlan plan = Redaction.callRedacting(
                 context.getPrivilegedReadCount() > 0,
                 () -> new Optimizer(context.getSession()).optimize(relation.node(), context.getSubqueries()));
-        checkDepth(plan.root(), relation.getColumns());
+        checkEncoding(plan.root(), relation.getColumns());
         return plan;
     }
 
@@ -160,11 +161,17 @@ final class QueryStatements {
         return message;
     }
 
-    /** A plan and its result columns travel in messages and log records, whose nesting is limited. */
-    private static void checkDepth(PlanNode root, List<Column> columns) {
+    /** A plan and its result columns travel in messages and log records, whose nesting and size are limited. */
+    private static void checkEncoding(PlanNode root, List<Column> columns) {
         try {
-            RecordCodec.encodePlan(addReservedLevels(root));
-            RecordCodec.encode(addReservedLevels(columns));
+            if (!RecordCodec.fitsIn(addReservedLevels(columns), QueryLimits.MAX_COLUMNS_BYTES)) {
+                throw QueryLimits.createSizeError(
+                        "The names and types of the result's columns", QueryLimits.MAX_COLUMNS_BYTES);
+            }
+            if (!RecordCodec.planFitsIn(addReservedLevels(root), QueryLimits.MAX_PLAN_BYTES)) {
+                throw QueryLimits.createSizeError(
+                        "For this coordinator's heap, the plan's operators and constants", QueryLimits.MAX_PLAN_BYTES);
+            }
         } catch (SerializationException e) {
             if (!e.isTooDeep()) {
                 throw e;

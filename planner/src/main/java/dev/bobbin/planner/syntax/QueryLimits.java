@@ -1,6 +1,8 @@
 package dev.bobbin.planner.syntax;
 
+import dev.bobbin.core.config.Units;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
@@ -29,7 +31,20 @@ public final class QueryLimits {
     /** The bits in the result of GROUPING. */
     public static final int MAX_GROUPING_ARGUMENT_COUNT = 63;
 
+    /** The encoded names and types of a result's columns, which every page repeats. */
+    public static final long MAX_COLUMNS_BYTES = 4 << 20;
+
+    /** An encoded plan, and separately its splits. The leader holds several copies of each until they are logged. */
+    public static final long MAX_PLAN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 1 << 30);
+
     private QueryLimits() {}
+
+    /** @param subject a plural noun phrase */
+    public static BobbinException createSizeError(String subject, long limitBytes) {
+        return new BobbinException(
+                StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                "%s exceed the limit of %s".formatted(subject, Units.formatSize(limitBytes)));
+    }
 
     /** A type can double with each sub-query or lambda that names a value, and every pass visits all of its parts. */
     public static void checkTypeSize(Type type) {

@@ -36,6 +36,7 @@ public final class QueryResumer {
     private final Consumer<QueryRun> onResumed;
     private final Queue<List<QueryRun>> pendingBatches = new ArrayDeque<>();
     private final Set<QueryRun> resuming = new LinkedHashSet<>();
+    private final SuspectTrials trials;
     private final long termStartMillis;
     private boolean started;
 
@@ -44,14 +45,19 @@ public final class QueryResumer {
         this.context = context;
         this.onResumed = onResumed;
         this.termStartMillis = context.getMillis();
+        List<QueryRun> awaitingTrial = new ArrayList<>();
         List<QueryRun> suspectsAtLimit = new ArrayList<>();
         NavigableMap<Integer, List<QueryRun>> suspectsByCount = new TreeMap<>();
         for (QueryRun run : inherited) {
             Resumption resumption = run.getState().getResumption();
             if (resumption.inProgress()) {
                 resuming.add(run);
+                continue;
+            }
+            run.startWaiting(QueryRun.WaitCause.RESUMPTION, "its resumption after repeated failovers");
+            if (run.getState().getSuspicion().awaitsTrial()) {
+                awaitingTrial.add(run);
             } else {
-                run.startWaiting(QueryRun.WaitCause.RESUMPTION, "its resumption after repeated failovers");
                 List<QueryRun> suspectQueries = resumption.isAtInterruptionLimit()
                         ? suspectsAtLimit
                         : suspectsByCount.computeIfAbsent(resumption.interruptionCount(), _ -> new ArrayList<>());
@@ -64,25 +70,34 @@ public final class QueryResumer {
             addBatches(highest);
         }
         addBatches(suspectsAtLimit);
+        trials = new SuspectTrials(context, awaitingTrial, this::resumeQueries);
     }
 
     /** Starts the observation unless it has started. Called once the leader has adopted the workers' attempts. */
     public void startObservation() {
         if (!started) {
             started = true;
+            trials.startControlPeriod();
             context.schedule(OBSERVATION_MILLIS, this::resumeNextBatch);
         }
     }
 
     private void addBatches(List<QueryRun> suspectQueries) {
-        pendingBatches.addAll(
-                Lists.partition(suspectQueries, Math.max(1, Math.ceilDiv(suspectQueries.size(), BATCH_COUNT))));
+        pendingBatches.addAll(splitIntoBatches(suspectQueries));
     }
 
+    static List<List<QueryRun>> splitIntoBatches(List<QueryRun> runs) {
+        return Lists.partition(runs, Math.max(1, Math.ceilDiv(runs.size(), BATCH_COUNT)));
+    }
+
+    /** The term must also outlast the previous one, so that failovers at a regular interval never look like the query's doing. */
     private boolean canResume(List<QueryRun> batch) {
-        return context.getMillis() - termStartMillis >= MIN_STABLE_TERM_MILLIS
-                || batch.stream()
-                        .noneMatch(run -> run.getState().getResumption().isAtInterruptionLimit());
+        long termMillis = context.getMillis() - termStartMillis;
+        return batch.stream()
+                .map(QueryRun::getState)
+                .filter(query -> query.getResumption().isAtInterruptionLimit())
+                .allMatch(query -> termMillis
+                        >= Math.max(MIN_STABLE_TERM_MILLIS, query.getSuspicion().longestTermMillis() * 3 / 2));
     }
 
     private void resumeNextBatch() {
@@ -102,13 +117,17 @@ public final class QueryResumer {
 
     private void resumeBatch(List<QueryRun> batch) {
         resuming.addAll(batch);
+        resumeQueries(batch);
+        context.schedule(OBSERVATION_MILLIS, this::resumeNextBatch);
+    }
+
+    private void resumeQueries(List<QueryRun> batch) {
         for (QueryRun run : batch) {
             run.stopWaiting(QueryRun.WaitCause.RESUMPTION);
             if (!run.hasEnded()) {
                 onResumed.accept(run);
             }
         }
-        context.schedule(OBSERVATION_MILLIS, this::resumeNextBatch);
     }
 
     private static boolean awaitsPlan(QueryRun run) {

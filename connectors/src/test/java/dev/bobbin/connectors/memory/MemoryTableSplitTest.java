@@ -6,16 +6,14 @@ import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
-import dev.bobbin.testing.ExpectedFailure;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class KnownMemoryTableIssuesTest {
+class MemoryTableSplitTest {
     private static final int MAX_RPC_MESSAGE_BYTES = 64 << 20;
 
     @Test
-    @ExpectedFailure("runtime-queries-with-large-statements")
     void splitOfLargeRowsFitsInOneMessage() {
         List<Column> columns = List.of(new Column("query", VarcharType.VARCHAR));
         List<List<Value>> rows = Collections.nCopies(80, List.of(Value.of("x".repeat(900_000))));

@@ -1,0 +1,48 @@
+package dev.bobbin.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.session.Session;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class PlanningAdmissionTest {
+    private static final int BATCH_LENGTH = 900_000;
+
+    private final PlanningAdmission admission = new PlanningAdmission(512 << 20);
+    private final Map<String, CompletableFuture<Void>> results = new HashMap<>();
+    private final List<String> started = new ArrayList<>();
+
+    @Test
+    void batchesOfOneUserArePlannedInTurnAndDelayNoOtherStatement() {
+        List.of("first", "canceled", "second", "third").forEach(name -> submitStatement(name, "loader", BATCH_LENGTH));
+        submitStatement("short", "loader", 100);
+        submitStatement("other", "analyst", BATCH_LENGTH);
+        results.get("canceled").cancel(false);
+        assertThat(started).containsExactly("first", "short", "other");
+
+        results.get("first").complete(null);
+
+        assertThat(started).containsExactly("first", "short", "other", "second");
+    }
+
+    private void submitStatement(String name, String user, int length) {
+        results.put(name, new CompletableFuture<>());
+        admission.admitStatement(
+                new QueryRegistered(
+                        new QueryId(name + "_c1"),
+                        new byte[0],
+                        "x".repeat(length),
+                        Session.of(user, null, null, 0),
+                        "default",
+                        null),
+                results.get(name),
+                () -> started.add(name));
+    }
+}

@@ -1,0 +1,37 @@
+package dev.bobbin.planner;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.util.List;
+
+/** The heap of this JVM. */
+final class JvmHeap implements PlanningHeapGuard.Heap {
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private final List<MemoryPoolMXBean> tenuredPools = ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
+            .toList();
+
+    @Override
+    public long getMaxBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
+    public long getTenuredBytes() {
+        return tenuredPools.stream()
+                .mapToLong(pool -> pool.getUsage().getUsed())
+                .sum();
+    }
+
+    @Override
+    public long getThreadAllocatedBytes() {
+        return threads.getCurrentThreadAllocatedBytes();
+    }
+
+    @Override
+    public void collectGarbage() {
+        System.gc();
+    }
+}

@@ -1,0 +1,91 @@
+package dev.bobbin.planner;
+
+import dev.bobbin.core.config.Units;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The last protection against planning memory that no limit bounds. When live objects nearly fill the heap, it fails the jobs that
+ * have allocated the most. It is thread-safe.
+ */
+final class PlanningHeapGuard {
+    /** Above this fraction of the heap in tenured objects, a full collection determines how much of it is live. */
+    private static final double COLLECTION_FRACTION = 0.75;
+
+    private static final double MAX_LIVE_FRACTION = 0.65;
+
+    /** A job checks the heap each time it has allocated this fraction of it. A job that allocates less is never failed. */
+    private static final double CHECK_INTERVAL_FRACTION = 1.0 / 64;
+
+    /** The measurements of the process that the guard uses. */
+    interface Heap {
+        long getMaxBytes();
+
+        /** Returns the size of the objects that have survived a collection, which includes garbage. */
+        long getTenuredBytes();
+
+        /** Returns all that the calling thread has ever allocated. */
+        long getThreadAllocatedBytes();
+
+        void collectGarbage();
+    }
+
+    private final Heap heap;
+    private final Set<Job> largeJobs = ConcurrentHashMap.newKeySet();
+
+    PlanningHeapGuard(Heap heap) {
+        this.heap = heap;
+    }
+
+    /** Starts to meter the calling thread, which alone may use the result. */
+    Job startJob() {
+        return new Job();
+    }
+
+    private synchronized void evictIfFull() {
+        if (heap.getTenuredBytes() <= COLLECTION_FRACTION * heap.getMaxBytes()) {
+            return;
+        }
+        heap.collectGarbage();
+        if (heap.getTenuredBytes() > MAX_LIVE_FRACTION * heap.getMaxBytes()) {
+            List<Job> candidates =
+                    largeJobs.stream().filter(job -> !job.evicted).toList();
+            long largestBytes =
+                    candidates.stream().mapToLong(job -> job.checkedBytes).max().orElse(0);
+            candidates.stream()
+                    .filter(job -> job.checkedBytes >= largestBytes / 2)
+                    .forEach(job -> job.evicted = true);
+        }
+    }
+
+    final class Job implements AutoCloseable {
+        private final long startBytes = heap.getThreadAllocatedBytes();
+        private volatile long checkedBytes;
+        private volatile boolean evicted;
+
+        /** @throws IllegalStateException caused by a {@link BobbinException}, if the job must end to free its memory */
+        void checkHeap() {
+            long allocatedBytes = heap.getThreadAllocatedBytes() - startBytes;
+            if (!evicted && allocatedBytes - checkedBytes >= CHECK_INTERVAL_FRACTION * heap.getMaxBytes()) {
+                checkedBytes = allocatedBytes;
+                largeJobs.add(this);
+                evictIfFull();
+            }
+            if (evicted) {
+                // Not a BobbinException itself, which TRY and constant folding would catch.
+                throw new IllegalStateException(new BobbinException(
+                        StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                        "Planning was stopped after allocating %s, because the coordinator's heap of %s is nearly full"
+                                .formatted(Units.formatSize(allocatedBytes), Units.formatSize(heap.getMaxBytes()))));
+            }
+        }
+
+        @Override
+        public void close() {
+            largeJobs.remove(this);
+        }
+    }
+}
