@@ -6,4 +6,4 @@
 - **Fix:** The POST gets status 503 after 27 s. A late registration is never polled, so it never starts.
 - **Failed attempts:** None.
 - **Cost:** One virtual thread for each POST.
-- **Test:** `DeadlineTest` covers the timeout, but no test pauses a store.
+- **Test:** `SharedPostgresStoreIT`, `DeadlineTest`.

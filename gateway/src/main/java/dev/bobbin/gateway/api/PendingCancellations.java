@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.UUID;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,8 +55,8 @@ public final class PendingCancellations implements AutoCloseable {
     /** From this number of cancellations on, only those of live queries are added. Only a leader can validate the others. */
     private static final int MAX_UNVALIDATED_COUNT = 10_000;
 
-    /** After the store has failed for this long, a registered gateway renews commit leases from its copy. */
-    private static final Duration STORE_OUTAGE_TIMEOUT = Duration.ofSeconds(5);
+    /** How long a restarted gateway waits for the store before it relies on its copy, which lacks unacknowledged cancellations. */
+    private static final Duration FIRST_READ_TIMEOUT = Duration.ofSeconds(5);
 
     /**
      * @param pagePath the path of a page, or that of the leader's endpoint that cancels a query by its ID
@@ -91,8 +90,8 @@ public final class PendingCancellations implements AutoCloseable {
 
     private final Set<String> invalidQueryIds = Sets.newConcurrentHashSet();
 
-    /** Null unless the latest periodic read of the store has failed. */
-    private volatile @Nullable Deadline storeOutageDeadline;
+    private volatile Deadline firstReadDeadline = Deadline.after(FIRST_READ_TIMEOUT);
+    private volatile boolean storeFailing;
 
     @GuardedBy("this")
     private LocalCopy savedCopy;
@@ -198,13 +197,12 @@ public final class PendingCancellations implements AutoCloseable {
         return true;
     }
 
-    /** Returns whether the cluster has received every cancellation that was saved before this call. */
+    /** Returns whether the cluster has received every cancellation that this gateway has copied or, without a valid copy, that is saved. */
     boolean deliverToCluster(String clusterId) throws InterruptedException {
         // The expiry is read first, because it covers only the cancellations that were copied before it was set.
-        long expiryMillis = copyExpiryMillis;
+        long expiryMillis = firstReadDeadline.hasPassed() ? copyExpiryMillis : 0;
         Set<Cancellation> cancellations = Sets.newHashSet(undelivered.values().toArray(new Cancellation[0]));
-        Deadline outageDeadline = storeOutageDeadline;
-        if (outageDeadline == null || !outageDeadline.hasPassed() || System.currentTimeMillis() > expiryMillis) {
+        if (System.currentTimeMillis() > expiryMillis) {
             cancellations.addAll(readCancellations());
         }
         for (Cancellation cancellation : cancellations) {
@@ -260,15 +258,14 @@ public final class PendingCancellations implements AutoCloseable {
         List<Cancellation> stored;
         try {
             stored = readCancellations();
-            storeOutageDeadline = null;
+            storeFailing = false;
         } catch (StoreUnavailableException e) {
-            if (storeOutageDeadline == null) {
-                storeOutageDeadline = Deadline.after(STORE_OUTAGE_TIMEOUT);
-            }
+            storeFailing = true;
             throw e;
         }
         stored.forEach(cancellation -> undelivered.put(cancellation.queryId(), cancellation));
         copyExpiryMillis = expiryMillis;
+        firstReadDeadline = Deadline.after(Duration.ZERO);
         saveCopy();
         if (!stored.isEmpty()) {
             registrations.incrementCopyCount();
@@ -309,7 +306,7 @@ public final class PendingCancellations implements AutoCloseable {
         deliveryTask.stop();
         storeTasks.forEach(PeriodicTask::stop);
         storeTasks.forEach(PeriodicTask::close);
-        if (storeOutageDeadline == null) {
+        if (!storeFailing) {
             try {
                 copyExpiryMillis = 0;
                 saveCopy();

@@ -14,7 +14,8 @@ import java.util.Optional;
  *
  * @param writeCount the number of row changes in the replicated tables. SQLite commits the store before the replica, so an
  *     undamaged store never has the lower count.
- * @param checksumValid whether the rows of those tables match the {@link RowChecksum} that their writes have left
+ * @param checksumValid whether the rows of those tables match the {@link RowChecksum} that their writes have left,
+ *     and their indexes
  */
 record StoreFileState(long writeCount, boolean checksumValid) {
     /** Returns empty if {@code file} is missing or has no write counter, like the stores of releases 0.1.0 and 0.2.0. */
@@ -31,11 +32,20 @@ record StoreFileState(long writeCount, boolean checksumValid) {
                 return Optional.empty();
             }
             RowChecksum.registerFunction(connection);
+            long problemCount = 0;
+            for (String table : StoreReplica.DATA_TABLES) {
+                problemCount += queryLong(
+                        statement,
+                        "SELECT count(*) FROM pragma_integrity_check('%s') WHERE integrity_check <> 'ok'"
+                                .formatted(tablePrefix + table));
+            }
             return Optional.of(new StoreFileState(
                     queryLong(statement, "SELECT max(write_count) FROM " + counterTable),
-                    queryLong(statement, "SELECT max(checksum) FROM " + counterTable)
-                            == queryLong(
-                                    statement, "SELECT " + RowChecksum.formatFileChecksum(statement, tablePrefix))));
+                    problemCount == 0
+                            && queryLong(statement, "SELECT max(checksum) FROM " + counterTable)
+                                    == queryLong(
+                                            statement,
+                                            "SELECT " + RowChecksum.formatFileChecksum(statement, tablePrefix))));
         }
     }
 

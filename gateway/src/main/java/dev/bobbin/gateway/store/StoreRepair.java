@@ -2,6 +2,7 @@ package dev.bobbin.gateway.store;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,6 +27,8 @@ final class StoreRepair {
     private static final Logger LOG = LoggerFactory.getLogger(StoreRepair.class);
     private static final List<String> FILE_SUFFIXES = List.of("-journal", "-wal", "-shm", "");
     private static final int FIRST_REPLICATED_SCHEMA_VERSION = 6;
+    private static final int WRITE_VERSION_OFFSET = 18;
+    private static final int MAX_WRITE_VERSION = 2;
 
     private final Path storeFile;
     private final Path rebuiltFile;
@@ -40,6 +43,7 @@ final class StoreRepair {
                 .anyMatch(cause -> cause instanceof SQLiteException sqlite
                         && (sqlite.getErrorCode() == SQLiteErrorCode.SQLITE_CORRUPT.code
                                 || sqlite.getErrorCode() == SQLiteErrorCode.SQLITE_NOTADB.code
+                                || String.valueOf(sqlite.getMessage()).contains("unsupported file format")
                                 || String.valueOf(sqlite.getMessage()).contains(StoreReplica.MISMATCH_MESSAGE)));
     }
 
@@ -63,6 +67,8 @@ final class StoreRepair {
             // The store is from an older release, which may have written it after a downgrade, or both files are
             // damaged.
             archiveReplica();
+        } else if (hasInvalidWriteVersion(storeFile) || hasInvalidWriteVersion(StoreReplica.getFile(storeFile))) {
+            repairFiles();
         }
     }
 
@@ -133,7 +139,8 @@ final class StoreRepair {
 
     /** Rebuilds the store if it is corrupt or superseded, and then the replica. A store without a usable replica is left as it is. */
     void repairFiles() throws IOException, SQLException {
-        if (Files.notExists(rebuiltFile) && (!isIntact(storeFile) || isStoreSuperseded())) {
+        if (Files.notExists(rebuiltFile)
+                && (!isIntact(storeFile) || hasInvalidWriteVersion(storeFile) || isStoreSuperseded())) {
             rebuildStore();
         }
         completeInterruptedRepair();
@@ -159,6 +166,13 @@ final class StoreRepair {
                 throw e;
             }
             return false;
+        }
+    }
+
+    /** SQLite opens such a file read-only. Closing the stream would release the locks of any open connection. */
+    private static boolean hasInvalidWriteVersion(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return input.skip(WRITE_VERSION_OFFSET) == WRITE_VERSION_OFFSET && input.read() > MAX_WRITE_VERSION;
         }
     }
 

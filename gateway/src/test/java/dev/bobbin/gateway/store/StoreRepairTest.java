@@ -204,6 +204,38 @@ class StoreRepairTest {
         assertRepairsValue(fileName, (byte) 'x');
     }
 
+    @ParameterizedTest
+    @CsvSource({"routing_rules", "cluster_definition", "sqlite_autoindex_queued_query_1"})
+    void repairsAZeroedSector(String name) throws IOException {
+        int pageEnd;
+        try (Database database = openDatabase()) {
+            pageEnd = PAGE_BYTES
+                    * database.query("SELECT rootpage FROM sqlite_schema WHERE name = ?", row -> row.getInt(1), name)
+                            .getFirst();
+        }
+        Path file = directory.resolve(EmbeddedStore.FILE_NAME);
+        byte[] content = Files.readAllBytes(file);
+        Arrays.fill(content, pageEnd - 512, pageEnd, (byte) 0);
+        Files.write(file, content);
+        try (Database database = openDatabase()) {
+            assertHasAcknowledgedRows(database);
+            assertThat(queryStrings(database, "SELECT query_json FROM queued_query WHERE query_id = 'a'"))
+                    .containsExactly("{}");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"store.sqlite, 18", "store.sqlite, 47", "store-replica.sqlite, 18", "store-replica.sqlite, 47"})
+    void repairsAFormatVersionInTheHeader(String fileName, int offset) throws IOException {
+        byte[] content = Files.readAllBytes(directory.resolve(fileName));
+        content[offset] = 100;
+        Files.write(directory.resolve(fileName), content);
+        try (Database database = openDatabase()) {
+            assertHasAcknowledgedRows(database);
+            assertThat(database.update("DELETE FROM pending_cancellation")).isEqualTo(1);
+        }
+    }
+
     @Test
     void anUpdateDoesNotCopyADamagedRowToTheReplica() throws SQLException {
         try (Database database = openDatabase()) {

@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,28 @@ class SharedPostgresStoreIT {
                             "SELECT table_name || rules_json FROM iceberg_tables, routing_rules",
                             row -> row.getString(1)))
                     .containsExactly("kept{}");
+        }
+    }
+
+    /** Without a socket timeout, a locked table stands for a store that is slow and never fails. */
+    @Test
+    void aBlockedStoreDelaysNeitherTheCommitLeaseNorTheResponseToAPost(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory);
+                ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of());
+                Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            deployment.properties.put("gateway.store.url", postgres.getUrl() + "?socketTimeout=0");
+            RawClient client = deployment.startReadyGateway("first");
+            client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+            deployment.awaitCancellationCopy("first");
+            connection.setAutoCommit(false);
+            statement.execute("LOCK TABLE pending_cancellation, queued_query");
+
+            AtomicInteger renewalCount = new AtomicInteger();
+            deployment.clusters.getFirst().leaseListener = renewalCount::incrementAndGet;
+            Await.until(() -> renewalCount.get() > 2);
+            assertThat(client.send("POST", "/v1/statement", "pages 1").statusCode())
+                    .isEqualTo(503);
         }
     }
 }

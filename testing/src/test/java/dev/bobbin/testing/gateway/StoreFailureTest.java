@@ -8,7 +8,6 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
-import dev.bobbin.http.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,9 +75,7 @@ class StoreFailureTest {
         ScriptedCluster cluster = deployment.clusters.getFirst();
         RawClient client = deployment.startReadyGateway("first");
         deployment.startReadyGateway("second");
-        Path copyFile = directory.resolve("second/cancellations-v1.json");
-        Await.until(() -> Files.exists(copyFile)
-                && Json.MAPPER.readTree(copyFile).required("expiryMillis").asLong() > 0);
+        Path copyFile = deployment.awaitCancellationCopy("second");
         JsonNode running = client.poll(client.post("wait"));
         cluster.setLeader(ScriptedCluster.NO_LEADER);
         assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);

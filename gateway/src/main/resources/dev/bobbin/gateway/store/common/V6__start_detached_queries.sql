@@ -1,3 +1,7 @@
+-- pg_restore --clean of an earlier release's dump leaves the tables that the dump does not have.
+DROP TABLE IF EXISTS pending_start;
+DROP TABLE IF EXISTS gateway_registration;
+
 -- PENDING once a client has polled a detached query, and COMPLETE once a gateway has started it. Otherwise null.
 ALTER TABLE queued_query ADD COLUMN start_state VARCHAR(16);
 CREATE INDEX queued_query_start ON queued_query (outcome_millis) WHERE start_state = 'PENDING';
