@@ -104,6 +104,13 @@ public final class HttpCall {
         }
     }
 
+    /** Returns a lease that lasts until the response has been written, or its connection has failed. */
+    public ResponseBudget.Lease openLease(ResponseBudget budget, String user) {
+        ResponseBudget.Lease lease = budget.openLease(user);
+        Request.addCompletionListener(request, _ -> lease.release());
+        return lease;
+    }
+
     /** Reads the body as UTF-8. It can be read once. */
     public String readBody() throws InterruptedException {
         CompletableFuture<byte[]> body = new CompletableFuture<>();

@@ -69,10 +69,18 @@ public final class InternalHttpClient implements AutoCloseable {
         if (!outgoing.body().isEmpty()) {
             request.body(new BytesRequestContent(outgoing.body().getBytes(UTF_8)));
         }
+        CompletableFuture<HttpReply> reply = new CompletableFuture<>();
+        request.onResponseHeaders(head -> {
+            if (!outgoing.responseAdmission().test(head.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH))) {
+                reply.complete(HttpReply.ofStatus(OutgoingRequest.RESPONSE_REFUSED_STATUS));
+                var _ = head.abort(new CancellationException("There is no room for the response"));
+            }
+        });
         CompletableFuture<ContentResponse> response =
                 new CompletableResponseListener(request, MAX_RESPONSE_BYTES).send();
-        CompletableFuture<HttpReply> reply =
-                response.thenApply(value -> new HttpReply(value.getStatus(), value.getHeaders(), value.getContent()));
+        var _ = response.thenApply(value -> new HttpReply(value.getStatus(), value.getHeaders(), value.getContent()))
+                .handle((value, failure) ->
+                        failure == null ? reply.complete(value) : reply.completeExceptionally(failure));
         var _ = reply.whenComplete((_, failure) -> {
             if (failure instanceof CancellationException) {
                 response.cancel(false);

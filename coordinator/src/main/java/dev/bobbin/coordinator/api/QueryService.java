@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +42,9 @@ public interface QueryService {
      * permanent loss is a {@code BobbinException}.
      *
      * @param pageIndex from 0 to {@link QueryResult#pageCount}, exclusive
+     * @param admission gets each estimate of the heap that the read needs. If it returns false, the result is empty.
      */
-    CompletableFuture<Optional<byte[]>> readPage(QueryId queryId, long pageIndex);
+    CompletableFuture<Optional<byte[]>> readPage(QueryId queryId, long pageIndex, LongPredicate admission);
 
     /** Counts as a client request, which postpones the query's abandonment or expiry. */
     void touch(QueryId queryId);

@@ -4,27 +4,43 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.bobbin.coordinator.api.QueryService;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.http.ResponseBudget;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 
-/** Reads result pages from the spool ahead of the client's requests. */
+/** Reads result pages from the spool ahead of the client's requests, within a budget of heap. */
 final class PagePrefetcher {
     private static final int PREFETCH_PAGE_COUNT = 2;
-    private static final int MAX_PAGE_COUNT = 128;
+    private static final int MAX_PAGE_COUNT = 1024;
+    private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
     private static final Duration RETENTION = Duration.ofSeconds(30);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     private record PageId(QueryId queryId, long index) {}
 
+    /** @param requested whether a client asked for this page, so that {@code lease} is of {@link #requestBudget} */
+    private record PageRead(CompletableFuture<Optional<byte[]>> page, ResponseBudget.Lease lease, boolean requested) {
+        void releaseWhenDone() {
+            var _ = page.whenComplete((_, _) -> lease.release());
+        }
+    }
+
     private final QueryService service;
+    private final ResponseBudget requestBudget = new ResponseBudget(HEAP_BYTES / 16, HEAP_BYTES / 4);
+    /** Separate, so that later pages cannot take the room of the page that precedes them. */
+    private final ResponseBudget prefetchBudget = new ResponseBudget(HEAP_BYTES / 16, HEAP_BYTES / 64);
     /** Without a scheduler, an idle coordinator would keep the expired pages. */
-    private final Cache<PageId, CompletableFuture<Optional<byte[]>>> reads = Caffeine.newBuilder()
+    private final Cache<PageId, PageRead> reads = Caffeine.newBuilder()
             .scheduler(Scheduler.systemScheduler())
             .maximumSize(MAX_PAGE_COUNT)
             .expireAfterAccess(RETENTION)
+            .<PageId, PageRead>evictionListener(
+                    (_, read, _) -> Objects.requireNonNull(read).releaseWhenDone())
             .build();
 
     PagePrefetcher(QueryService service) {
@@ -34,17 +50,20 @@ final class PagePrefetcher {
     /**
      * Returns the page, or empty if it is not available within {@code maxWait}. A slow read continues, and the next call
      * for that page waits for it.
+     *
+     * @throws BobbinException if the page is too large for the heap
      */
-    Optional<byte[]> readPage(QueryId queryId, long pageIndex, long pageCount, Duration maxWait)
+    Optional<byte[]> readPage(String user, QueryId queryId, long pageIndex, long pageCount, Duration maxWait)
             throws InterruptedException {
         PageId pageId = new PageId(queryId, pageIndex);
-        CompletableFuture<Optional<byte[]>> read = startRead(pageId);
+        PageRead read = startRead(user, pageId, true);
         for (long index = pageIndex + 1; index < pageCount && index <= pageIndex + PREFETCH_PAGE_COUNT; index++) {
-            var _ = startRead(new PageId(queryId, index));
+            var _ = startRead(user, new PageId(queryId, index), false);
         }
         try {
-            Optional<byte[]> page = ServiceCalls.await(read, maxWait);
-            if (page.isEmpty()) {
+            Optional<byte[]> page = ServiceCalls.await(read.page(), maxWait);
+            if (page.isEmpty() && read.requested()) {
+                read.lease().checkRequestedSize();
                 // Clients do not pause between polls.
                 Thread.sleep(RETRY_DELAY);
             }
@@ -52,13 +71,16 @@ final class PagePrefetcher {
         } catch (TimeoutException e) {
             return Optional.empty();
         } finally {
-            if (read.isDone()) {
-                reads.asMap().remove(pageId, read);
+            if (read.page().isDone() && reads.asMap().remove(pageId, read)) {
+                read.releaseWhenDone();
             }
         }
     }
 
-    private CompletableFuture<Optional<byte[]>> startRead(PageId pageId) {
-        return reads.asMap().computeIfAbsent(pageId, _ -> service.readPage(pageId.queryId(), pageId.index()));
+    private PageRead startRead(String user, PageId pageId, boolean requested) {
+        return reads.asMap().computeIfAbsent(pageId, _ -> {
+            ResponseBudget.Lease lease = (requested ? requestBudget : prefetchBudget).openLease(user);
+            return new PageRead(service.readPage(pageId.queryId(), pageId.index(), lease::tryResize), lease, requested);
+        });
     }
 }

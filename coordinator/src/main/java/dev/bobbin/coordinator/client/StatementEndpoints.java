@@ -11,6 +11,7 @@ import dev.bobbin.coordinator.api.QueryState;
 import dev.bobbin.coordinator.api.QueryStatistics;
 import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.coordinator.state.Delivery;
+import dev.bobbin.coordinator.state.HeapSizes;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.error.Failure;
@@ -26,6 +27,7 @@ import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.Json;
+import dev.bobbin.http.ResponseBudget;
 import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SessionHeaders;
@@ -50,6 +52,9 @@ final class StatementEndpoints {
     /** Covers the time between the timestamp of a failure's log entry and its visibility. */
     private static final Duration FAILURE_COMMIT_TIME = Duration.ofMillis(250);
 
+    /** The JSON tree of columns takes this many times their heap. */
+    private static final int COLUMN_TREE_FACTOR = 8;
+
     private static final int SLUG_LENGTH = 32;
 
     private static final List<Column> SUBMISSION_COLUMNS = List.of(new Column("query_id", VarcharType.VARCHAR));
@@ -57,6 +62,8 @@ final class StatementEndpoints {
     private final QueryService service;
     private final OpenResults openResults;
     private final PagePrefetcher pages;
+    private final ResponseBudget replyBudget = new ResponseBudget(
+            Runtime.getRuntime().maxMemory() / 8, Runtime.getRuntime().maxMemory() / 4);
     private final SecureRandom random = new SecureRandom();
 
     StatementEndpoints(QueryService service, OpenResults openResults) {
@@ -198,20 +205,43 @@ final class StatementEndpoints {
                     .continueAt(getPageUri(call, status, getReaderId(call), getToken(call)));
         }
         try {
-            return createResultReply(call, status, status.result());
+            ResponseBudget.Lease lease =
+                    call.openLease(replyBudget, status.session().user());
+            Optional<HttpReply> reply = tryCreateResultReply(call, status, status.result(), lease);
+            if (reply.isPresent()) {
+                return reply.get();
+            }
+            // Clients do not pause between polls.
+            var _ = lease.awaitRoom(MAX_POLL_WAIT);
+            lease.release();
+            return createResponse(call, status, "FINISHING")
+                    .continueAt(getPageUri(call, status, getReaderId(call), getToken(call)));
         } catch (BobbinException e) {
             closeReader(call, false);
             return createResponse(call, status, QueryState.FAILED.name()).fail(e.getFailure());
         }
     }
 
-    private HttpReply createResultReply(HttpCall call, QueryStatus status, QueryResult result)
+    /** Returns empty if {@code lease} gets no room for the reply. The page is then dropped, since nothing accounts for it. */
+    private Optional<HttpReply> tryCreateResultReply(
+            HttpCall call, QueryStatus status, QueryResult result, ResponseBudget.Lease lease)
             throws InterruptedException {
         long pageIndex = getToken(call);
         Optional<byte[]> page = Optional.empty();
         if (pageIndex < result.pageCount()) {
-            page = pages.readPage(status.queryId(), pageIndex, result.pageCount(), MAX_POLL_WAIT);
+            page = pages.readPage(
+                    status.session().user(), status.queryId(), pageIndex, result.pageCount(), MAX_POLL_WAIT);
         }
+        if (!lease.tryResize(COLUMN_TREE_FACTOR * HeapSizes.estimateColumnList(result.columns())
+                + page.map(rows -> rows.length).orElse(0))) {
+            return Optional.empty();
+        }
+        return Optional.of(createResultReply(call, status, result, page));
+    }
+
+    private HttpReply createResultReply(HttpCall call, QueryStatus status, QueryResult result, Optional<byte[]> page)
+            throws InterruptedException {
+        long pageIndex = getToken(call);
         long nextPageIndex = page.isPresent() ? pageIndex + 1 : pageIndex;
         // Clients take the update count from the last response, so it ends a statement that has one.
         boolean last = nextPageIndex == result.pageCount() && (page.isEmpty() || result.updateType() != null);

@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.node;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.common.base.Throwables;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.ClusterStatus;
 import dev.bobbin.coordinator.api.QueryDetails;
@@ -20,13 +21,14 @@ import dev.bobbin.core.result.PageCompression;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.spool.client.SpoolClient;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class SchedulerQueryService implements QueryService {
     private static final Duration FAILED_PAGE_EXPIRY = Duration.ofSeconds(30);
 
     private static final int MAX_FIRST_PAGE_COUNT = 32;
+    private static final long MAX_EARLY_READ_OBJECT_BYTES = 1 << 20;
     private static final Duration FIRST_PAGE_EXPIRY = Duration.ofSeconds(2);
 
     private final Coordinator coordinator;
@@ -54,6 +57,8 @@ final class SchedulerQueryService implements QueryService {
             .build();
 
     private record PageKey(QueryId queryId, long pageIndex) {}
+
+    private static final class ReadRefusedException extends RuntimeException {}
 
     SchedulerQueryService(
             Coordinator coordinator,
@@ -86,18 +91,22 @@ final class SchedulerQueryService implements QueryService {
     @Override
     public CompletableFuture<QueryStatus> start(QueryId queryId, Duration maxWait) {
         return callLeader(requests -> {
-            requests.watchResult(
-                    queryId, object -> firstPages.put(object.attemptId(), spoolClient.readPartition(object, 0)));
+            requests.watchResult(queryId, object -> {
+                if (object.sizeBytes() <= MAX_EARLY_READ_OBJECT_BYTES) {
+                    firstPages.put(object.attemptId(), spoolClient.readPartition(object, 0));
+                }
+            });
             return requests.start(queryId, maxWait.toMillis());
         });
     }
 
     @Override
-    public CompletableFuture<Optional<byte[]>> readPage(QueryId queryId, long pageIndex) {
+    public CompletableFuture<Optional<byte[]>> readPage(QueryId queryId, long pageIndex, LongPredicate admission) {
         return callLeader(requests -> requests.locatePage(queryId, pageIndex))
                 .thenCompose(location -> switch (location) {
                     case PageLocation.InLog(byte[] bytes) -> CompletableFuture.completedFuture(Optional.of(bytes));
-                    case PageLocation.InSpool spooled -> readSpooledPage(new PageKey(queryId, pageIndex), spooled);
+                    case PageLocation.InSpool spooled ->
+                        readSpooledPage(new PageKey(queryId, pageIndex), spooled, admission);
                 });
     }
 
@@ -151,17 +160,23 @@ final class SchedulerQueryService implements QueryService {
         return callLeader(requests -> requests.setClusterDraining(draining));
     }
 
-    private CompletableFuture<Optional<byte[]>> readSpooledPage(PageKey key, PageLocation.InSpool location) {
-        CompletableFuture<byte[]> earlyRead = location.partition() == 0
-                ? firstPages.asMap().remove(location.object().attemptId())
-                : null;
-        return Objects.requireNonNullElseGet(
-                        earlyRead, () -> spoolClient.readPartition(location.object(), location.partition()))
+    private CompletableFuture<Optional<byte[]>> readSpooledPage(
+            PageKey key, PageLocation.InSpool location, LongPredicate admission) {
+        // The size of a page is known only when its block has arrived, outside the heap.
+        if (!admission.test(estimateReadBytes(
+                location.object().sizeBytes() / location.object().partitionCount(), 0))) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return readStoredPage(location, admission)
                 // Decompressing a page takes about 1 ms, which would delay the other messages of an event loop.
                 .handleAsync((bytes, thrown) -> {
                     if (thrown == null) {
                         firstFailureMillis.invalidate(key);
                         return Optional.of(PageCompression.decompress(bytes));
+                    }
+                    if (Throwables.getRootCause(thrown) instanceof ReadRefusedException) {
+                        firstFailureMillis.invalidate(key);
+                        return Optional.empty();
                     }
                     notifyLeader(requests -> requests.verifyReplicas(location.object()));
                     long nowMillis = scheduler.getMillis();
@@ -179,6 +194,28 @@ final class SchedulerQueryService implements QueryService {
                     }
                     return Optional.empty();
                 });
+    }
+
+    private CompletableFuture<byte[]> readStoredPage(PageLocation.InSpool location, LongPredicate admission) {
+        Consumer<ByteBuffer> sizeCheck = stored -> {
+            if (!admission.test(estimateReadBytes(stored.remaining(), PageCompression.getPageSize(stored)))) {
+                throw new ReadRefusedException();
+            }
+        };
+        CompletableFuture<byte[]> earlyRead = location.partition() == 0
+                ? firstPages.asMap().remove(location.object().attemptId())
+                : null;
+        return earlyRead == null
+                ? spoolClient.readPartition(location.object(), location.partition(), sizeCheck)
+                : earlyRead.thenApply(stored -> {
+                    sizeCheck.accept(ByteBuffer.wrap(stored));
+                    return stored;
+                });
+    }
+
+    /** A read holds three copies of the stored bytes, and then one copy and the page. */
+    private static long estimateReadBytes(long storedBytes, long pageBytes) {
+        return Math.max(3 * storedBytes, storedBytes + pageBytes);
     }
 
     private <T> CompletableFuture<T> callLeader(Function<ClientRequests, CompletableFuture<T>> call) {

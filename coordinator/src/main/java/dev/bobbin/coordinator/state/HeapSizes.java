@@ -140,17 +140,17 @@ public final class HeapSizes {
     private static long estimateResult(@Nullable QueryResult result) {
         return result == null
                 ? 0
-                : sum(result.columns(), HeapSizes::estimateColumn)
+                : estimateColumnList(result.columns())
                         + sum(result.warnings(), HeapSizes::estimateText)
                         + estimateText(Objects.toString(result.sessionUpdate(), ""));
     }
 
     private static long estimateColumns(@Nullable Admission admission) {
-        return admission == null ? 0 : sum(admission.columns(), HeapSizes::estimateColumn);
+        return admission == null ? 0 : estimateColumnList(admission.columns());
     }
 
-    private static long estimateColumn(Column column) {
-        return estimateField(column.name(), column.type());
+    public static long estimateColumnList(List<Column> columns) {
+        return sum(columns, column -> estimateField(column.name(), column.type()));
     }
 
     private static long estimateField(@Nullable String name, Type type) {

@@ -3,6 +3,7 @@ package dev.bobbin.core.result;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import io.airlift.compress.v3.zstd.ZstdJavaCompressor;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Compresses a result page for the spool: its length, then the page in zstd, or as it is if it is small. */
@@ -26,8 +27,13 @@ public final class PageCompression {
         return ByteBuffer.wrap(stored, 0, Integer.BYTES + length).putInt(0, page.length);
     }
 
+    /** Returns the size of the page that {@code stored} holds, without changing its position. */
+    public static int getPageSize(ByteBuffer stored) {
+        return stored.duplicate().order(ByteOrder.BIG_ENDIAN).getInt();
+    }
+
     public static byte[] decompress(byte[] stored) {
-        int length = ByteBuffer.wrap(stored).getInt();
+        int length = getPageSize(ByteBuffer.wrap(stored));
         if (length < MIN_COMPRESSED_BYTES) {
             return Arrays.copyOfRange(stored, Integer.BYTES, stored.length);
         }

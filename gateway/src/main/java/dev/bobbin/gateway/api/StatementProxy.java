@@ -32,6 +32,7 @@ import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.OutgoingRequest;
+import dev.bobbin.http.ResponseBudget;
 import dev.bobbin.http.Routes;
 import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
@@ -75,6 +76,8 @@ public final class StatementProxy {
     private final Duration holdTime;
     private final Duration failoverTimeout;
     private final Counter heldPolls;
+    private final ResponseBudget pageBudget = new ResponseBudget(
+            Runtime.getRuntime().maxMemory() / 5, Runtime.getRuntime().maxMemory() / 5 * 2);
 
     /** A statement is copied several times on its way to a cluster or to the store. */
     private final SubmissionMemory submissionMemory =
@@ -220,7 +223,9 @@ public final class StatementProxy {
     }
 
     private HttpReply getPage(HttpCall call) throws InterruptedException {
-        OutgoingRequest request = createRequest(call);
+        Principal principal = authenticator.authenticate(call);
+        ResponseBudget.Lease lease = call.openLease(pageBudget, principal.user());
+        OutgoingRequest request = createRequest(call, principal).withResponseAdmission(lease::tryResize);
         Cluster cluster = getOwner(call.getQueryId());
         Optional<HttpReply> reply = cluster.getLeader()
                 .send(
@@ -245,10 +250,27 @@ public final class StatementProxy {
                     GatewayErrorCode.CLUSTER_UNAVAILABLE,
                     "Cluster " + cluster.getId() + " has no leader");
         }
+        if (reply.get().status() == OutgoingRequest.RESPONSE_REFUSED_STATUS) {
+            return awaitPageMemory(call, lease);
+        }
         if (reply.get().headers().contains(ProtocolHeaders.LAST_RESPONSE)) {
             recordEnd(cluster, call.getQueryId());
         }
         return relay(reply.get());
+    }
+
+    /** Clients do not pause between polls, so the reply that repeats the poll waits until the page has room. */
+    private HttpReply awaitPageMemory(HttpCall call, ResponseBudget.Lease lease) throws InterruptedException {
+        StatementResponse response = new StatementResponse(getBaseUri(call), call.getQueryId(), "RUNNING");
+        try {
+            var _ = lease.awaitRoom(MAX_POLL_WAIT);
+        } catch (BobbinException e) {
+            return relay(response.fail(e.getFailure()));
+        } finally {
+            lease.release();
+        }
+        response.getStatistics().put("waitReason", "gateway memory, which unread result pages take");
+        return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
     }
 
     private HttpReply attachQuery(HttpCall call) throws InterruptedException {
@@ -402,8 +424,11 @@ public final class StatementProxy {
     }
 
     private OutgoingRequest createRequest(HttpCall call) throws InterruptedException {
-        HttpFields headers =
-                authenticator.authenticate(call).createOwnerHeaders().add(ProtocolHeaders.BASE_URI, getBaseUri(call));
+        return createRequest(call, authenticator.authenticate(call));
+    }
+
+    private OutgoingRequest createRequest(HttpCall call, Principal principal) {
+        HttpFields headers = principal.createOwnerHeaders().add(ProtocolHeaders.BASE_URI, getBaseUri(call));
         return new OutgoingRequest(call.getMethod(), getPathAndQuery(call), headers, "");
     }
 

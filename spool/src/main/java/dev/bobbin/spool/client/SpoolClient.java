@@ -9,8 +9,10 @@ import dev.bobbin.spool.data.SpoolConnections;
 import dev.bobbin.spool.data.SpoolDataMessage;
 import dev.bobbin.spool.data.SpoolDataMessage.Ping;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Writes and reads spool objects. It is thread-safe, never blocks, and lasts as long as its transport. */
 public final class SpoolClient {
@@ -57,8 +59,13 @@ public final class SpoolClient {
 
     /** Returns the concatenated blocks of one partition, such as a result page. */
     public CompletableFuture<byte[]> readPartition(SavedObject object, int partition) {
+        return readPartition(object, partition, _ -> {});
+    }
+
+    /** @param blockCheck gets each block before it is copied to the heap, and ends the read by throwing */
+    public CompletableFuture<byte[]> readPartition(SavedObject object, int partition, Consumer<ByteBuffer> blockCheck) {
         BlockReader reader = createReader(List.of(object), partition, partition + 1);
-        return readRemaining(reader, new ByteArrayOutputStream()).whenComplete((_, _) -> reader.close());
+        return readRemaining(reader, new ByteArrayOutputStream(), blockCheck).whenComplete((_, _) -> reader.close());
     }
 
     /** Returns the bytes of each partition, summed over the objects by the nodes that hold them. */
@@ -72,19 +79,21 @@ public final class SpoolClient {
                 .thenComposeAsync(ping -> readConnections.request(node, ping, Ping.class), transport.getScheduler());
     }
 
-    private static CompletableFuture<byte[]> readRemaining(BlockReader reader, ByteArrayOutputStream output) {
+    private static CompletableFuture<byte[]> readRemaining(
+            BlockReader reader, ByteArrayOutputStream output, Consumer<ByteBuffer> blockCheck) {
         return reader.readNext().thenCompose(next -> {
             if (next.isEmpty()) {
                 return CompletableFuture.completedFuture(output.toByteArray());
             }
             try (BlockWindow window = next.get()) {
                 for (Block block : window.blocks()) {
+                    blockCheck.accept(block.data());
                     byte[] bytes = new byte[block.data().remaining()];
                     block.data().get(bytes);
                     output.writeBytes(bytes);
                 }
             }
-            return readRemaining(reader, output);
+            return readRemaining(reader, output, blockCheck);
         });
     }
 }

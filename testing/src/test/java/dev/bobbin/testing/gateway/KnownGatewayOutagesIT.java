@@ -1,10 +1,7 @@
 package dev.bobbin.testing.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.Closer;
 import dev.bobbin.coordinator.node.CoordinatorNode;
@@ -12,13 +9,8 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.net.LoopbackPorts;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.testing.ExpectedFailure;
-import dev.bobbin.testing.process.ChildProcess;
-import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,10 +24,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The known issues that need a gateway process or real coordinators. */
+/** The known issues that need real coordinators. */
 class KnownGatewayOutagesIT {
-    private static final int STALLED_CLIENT_COUNT = 24;
-    private static final int RESPONSE_TIMEOUT_MILLIS = 60_000;
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
 
     private final Closer resources = Closer.create();
@@ -46,44 +36,6 @@ class KnownGatewayOutagesIT {
     @AfterEach
     void closeResources() throws IOException {
         resources.close();
-    }
-
-    /** The pages of about 14 MB together take more than twice the gateway's heap. */
-    @Test
-    @ExpectedFailure("large-row-stops-gateway")
-    void clientsThatDoNotReadLargePagesStopNoGateway() throws IOException {
-        ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of("gateway.hold-time", "20s"));
-        resources.register(deployment::close);
-        int port = LoopbackPorts.allocatePort();
-        Map<String, String> properties = deployment.createGatewayProperties("gateway", port);
-        properties.put("node.id", "gateway");
-        Path configFile = Files.write(
-                directory.resolve("gateway.properties"),
-                properties.entrySet().stream().map(Object::toString).toList());
-        resources.register(ChildProcess.startJava(
-                directory,
-                Map.of(),
-                List.of(
-                        "-Xmx128m",
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        "dev.bobbin.cli.Main"),
-                "node",
-                "gateway",
-                "--config",
-                configFile.toString())::close);
-        RawClient client = new RawClient(URI.create("http://127.0.0.1:" + port));
-        Await.until(
-                () -> catchThrowable(() -> client.getJson("/api/v1/clusters/c1").required("leader")) == null);
-        String pagePath = RawClient.getNextPath(client.post("pages 1 1000000"));
-
-        for (int index = 0; index < STALLED_CLIENT_COUNT; index++) {
-            assertThatCode(() -> requestWithoutReading(port, pagePath))
-                    .as("the request of client %d", index)
-                    .doesNotThrowAnyException();
-        }
-        assertThatCode(() -> client.withUser("bob").post("pages 1")).doesNotThrowAnyException();
     }
 
     /** An election for another reason also gives the gateway a leader. */
@@ -103,19 +55,6 @@ class KnownGatewayOutagesIT {
         CompletableFuture<JsonNode> lastResponse =
                 CompletableFuture.supplyAsync(() -> client.finish(client.post("SELECT 1")), Thread::startVirtualThread);
         assertThat(lastResponse).succeedsWithin(HANDOVER_TIMEOUT).matches(response -> !response.has("error"));
-    }
-
-    /** Returns when the response has begun, and leaves its body unread. */
-    private void requestWithoutReading(int port, String path) throws IOException {
-        Socket socket = resources.register(new Socket(InetAddress.getLoopbackAddress(), port));
-        socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
-        socket.getOutputStream()
-                .write("GET %s HTTP/1.1\r\nHost: 127.0.0.1\r\nX-Trino-User: alice\r\n\r\n"
-                        .formatted(path)
-                        .getBytes(UTF_8));
-        if (socket.getInputStream().read() < 0) {
-            throw new EOFException("The gateway closed the connection");
-        }
     }
 
     /** Returns the HTTP addresses of three coordinators in this process. */

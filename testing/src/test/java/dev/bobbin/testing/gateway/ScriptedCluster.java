@@ -34,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** Three real coordinator HTTP servers over shared scripted queries, with a leader that the test chooses. */
@@ -177,7 +178,7 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Optional<byte[]>> readPage(QueryId queryId, long pageIndex) {
+        public CompletableFuture<Optional<byte[]>> readPage(QueryId queryId, long pageIndex, LongPredicate admission) {
             return callQuery(
                     queryId,
                     query -> query.pageFailure == null

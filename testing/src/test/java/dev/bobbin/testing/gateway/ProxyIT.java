@@ -24,9 +24,9 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The known issues of gateways behind the shipped HAProxy configuration. */
+/** Gateways behind the shipped HAProxy configuration. */
 @EnabledIfSystemProperty(named = ChildProcess.PYTHON_PROPERTY, matches = ".+")
-class KnownProxyIssuesIT {
+class ProxyIT {
     private final int proxyPort = LoopbackPorts.allocatePort();
     private final RawClient client = new RawClient(URI.create("http://127.0.0.1:" + proxyPort));
 
@@ -56,8 +56,18 @@ class KnownProxyIssuesIT {
 
     /** Every client repeats a request after status 502, but not after a short body. */
     @Test
-    @ExpectedFailure("cut-large-page-fails-client")
     void cutPageWithALargeRowBecomesStatus502() throws IOException {
+        checkCutPages(3_000_000, 7_900_000);
+    }
+
+    /** A function can build a value of 16 MB. */
+    @Test
+    @ExpectedFailure("cut-page-over-8-mb-fails-client")
+    void cutPageWithTheLargestValueBecomesStatus502() throws IOException {
+        checkCutPages(17_000_000);
+    }
+
+    private void checkCutPages(int... pageSizesBytes) throws IOException {
         HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         gateway.createContext("/health", exchange -> {
             try (exchange) {
@@ -77,9 +87,11 @@ class KnownProxyIssuesIT {
             checkState(client.getStatus("GET", "/page?1000000") == 502, "A page of 1 MB is not protected");
             // HAProxy also answers 502 if it notices the closed connection before it forwards the headers.
             for (int requestCount = 0; requestCount < 20; requestCount++) {
-                assertThatCode(() -> assertThat(client.getStatus("GET", "/page?3000000"))
-                                .isEqualTo(502))
-                        .doesNotThrowAnyException();
+                for (int sizeBytes : pageSizesBytes) {
+                    assertThatCode(() -> assertThat(client.getStatus("GET", "/page?" + sizeBytes))
+                                    .isEqualTo(502))
+                            .doesNotThrowAnyException();
+                }
             }
         } finally {
             gateway.stop(0);

@@ -1,0 +1,122 @@
+package dev.bobbin.http;
+
+import dev.bobbin.core.buffer.UserQuota;
+import dev.bobbin.core.config.Units;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the heap that buffered responses take. A user may hold at most as much as stays free. Responses that exceed a quarter of
+ * the budget are held outside it, one at a time. It is thread-safe.
+ */
+public final class ResponseBudget {
+    /** A socket's send buffer takes a response of this size at once, so it is never refused. */
+    private static final long MAX_UNCOUNTED_BYTES = 16 << 10;
+
+    private final UserQuota quota;
+    private final long maxCountedBytes;
+    private final long maxLeaseBytes;
+    private @Nullable Lease oversizedLease;
+
+    /** @param maxLeaseBytes the largest size that is ever granted */
+    public ResponseBudget(long limitBytes, long maxLeaseBytes) {
+        quota = new UserQuota(limitBytes);
+        maxCountedBytes = limitBytes / 4;
+        this.maxLeaseBytes = maxLeaseBytes;
+    }
+
+    /** Returns a lease of no bytes. */
+    public Lease openLease(String user) {
+        return new Lease(user);
+    }
+
+    /** The memory of one response. */
+    public final class Lease {
+        private final String user;
+        private long countedBytes;
+        private long requestedBytes;
+        private boolean released;
+
+        private Lease(String user) {
+            this.user = user;
+        }
+
+        /** Replaces the size of the lease. If there is no room, it returns false and the lease holds nothing. */
+        public boolean tryResize(long sizeBytes) {
+            synchronized (ResponseBudget.this) {
+                returnBytes();
+                requestedBytes = sizeBytes;
+                if (sizeBytes <= MAX_UNCOUNTED_BYTES) {
+                    return true;
+                }
+                boolean oversized = sizeBytes > maxCountedBytes;
+                if (released
+                        || sizeBytes > maxLeaseBytes
+                        || (oversized ? oversizedLease != null : !quota.canAdd(user, sizeBytes))) {
+                    return false;
+                }
+                if (oversized) {
+                    oversizedLease = this;
+                } else {
+                    countedBytes = sizeBytes;
+                    quota.addBytes(user, sizeBytes);
+                }
+                return true;
+            }
+        }
+
+        /**
+         * Waits for the size that {@link #tryResize} has refused, and returns whether the lease has it.
+         *
+         * @throws BobbinException if that size is never granted
+         */
+        public boolean awaitRoom(Duration timeout) throws InterruptedException {
+            long deadlineNanos = System.nanoTime() + timeout.toNanos();
+            synchronized (ResponseBudget.this) {
+                checkRequestedSize();
+                while (!tryResize(requestedBytes)) {
+                    long remainingNanos = deadlineNanos - System.nanoTime();
+                    if (remainingNanos <= 0) {
+                        return false;
+                    }
+                    TimeUnit.NANOSECONDS.timedWait(ResponseBudget.this, remainingNanos);
+                }
+                return true;
+            }
+        }
+
+        /** @throws BobbinException if the size of the last {@link #tryResize} is never granted */
+        public void checkRequestedSize() {
+            synchronized (ResponseBudget.this) {
+                if (requestedBytes > maxLeaseBytes) {
+                    throw new BobbinException(
+                            StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                            "A result page needs %s of heap on the gateway or coordinator, which allows %s; select smaller rows"
+                                    .formatted(Units.formatSize(requestedBytes), Units.formatSize(maxLeaseBytes)));
+                }
+            }
+        }
+
+        /** Ends the lease. It is idempotent, and the lease gets no bytes afterwards. */
+        public void release() {
+            synchronized (ResponseBudget.this) {
+                released = true;
+                returnBytes();
+            }
+        }
+
+        private void returnBytes() {
+            if (equals(oversizedLease)) {
+                oversizedLease = null;
+                ResponseBudget.this.notifyAll();
+            } else if (countedBytes > 0) {
+                quota.addBytes(user, -countedBytes);
+                countedBytes = 0;
+                ResponseBudget.this.notifyAll();
+            }
+        }
+    }
+}
