@@ -5,5 +5,5 @@
 - **Cause:** The planner dropped IF NOT EXISTS from a statement with rows, and the commit read the name twice.
 - **Fix:** The loser succeeds with the count 0, as if it had started later. While an earlier request of its own may still reach a REST
   catalog, its outcome is unknown.
-- **Cost:** In a REST catalog the loser's data files stay (`RestKnownIssuesTest`).
+- **Cost:** In a REST catalog the loser's data files [stayed at first](rest-ignored-creation-keeps-files.md).
 - **Test:** `ConcurrentCreationTest`, `ConcurrentStatementTest`.

@@ -19,5 +19,9 @@
   could be created under a temporary name, but would then need the right to rename and get a location derived from that name, and a schema
   cannot be renamed. Reporting every creation without a trace as unknown would fail each one whose request was merely lost. The optional
   `Idempotency-Key` header deduplicates one request only on a server that implements it.
+- **Why no fix is possible:** After a creation and a drop, the server is in the state that it had before both. It must accept the
+  creation in that state, and a delayed copy is the same request, which no client can recall. A leader that is paused after its last check
+  is such a delay. Likewise, a successor reads the same catalog whether the request was lost, or applied and then undone, and must repeat
+  it in the first case. A replacement names only the view's UUID, which a later replacement keeps.
 - **Effect:** No table, row or file is lost. An overwritten view keeps the later text in its version history.
 - **Test:** `RestProtocolLimitTest`, marked as expected to fail.

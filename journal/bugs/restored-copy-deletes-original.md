@@ -9,5 +9,4 @@
 - **Rejected:** Rebasing the paths. Manifests and delete files hold them too, and other engines read those.
 - **Cost:** A copy at another path cannot be read. A JDBC table outside the location costs a few stat or HEAD requests for each new version.
 - **Test:** `WarehousePathTest`.
-- **Still open:** A copy of a JDBC catalog's database without a copy of the files looks the same as the original with a new `location`.
-  `UnseenWarehouseTest` shows it. Recording the database's identity could tell them apart, except in earlier releases' dumps; it was not tried.
+- **Sequel:** [copied-database-deletes-original](copied-database-deletes-original.md).

@@ -14,5 +14,4 @@
   waits up to 1 s for a silent one. A leader without the mount keeps leading, and fails the statements on that catalog. Emptying a warehouse
   on purpose needs a manual step.
 - **Test:** `CatalogMountTest`, `CatalogMountsTest` and `WarehouseMountIT`.
-- **Still open:** If no running coordinator has ever seen the warehouse, as after an upgrade on machines that all lack the mount, its mount
-  point looks the same as a new warehouse. `UnseenWarehouseTest` shows it.
+- **Sequel:** [unseen-mount-point-becomes-warehouse](unseen-mount-point-becomes-warehouse.md).

@@ -5,11 +5,16 @@ import com.google.common.collect.Iterables;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.storage.OutageRetry;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.ErrorCode;
+import dev.bobbin.core.error.Failure;
+import java.nio.file.AccessDeniedException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.InvalidAvroMagicException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.exceptions.ServiceFailureException;
@@ -49,8 +54,32 @@ public record CatalogCalls(String catalog, List<String> secrets, OutageRetry ret
                 throw known;
             }
             // The cause is left out, because a logged stack trace would show its message unredacted.
-            throw new BobbinException(ConnectorErrorCode.ICEBERG_CATALOG_ERROR, describeFailure(action, e));
+            ErrorCode code =
+                    isCorruption(e) ? ConnectorErrorCode.FILE_CORRUPT : ConnectorErrorCode.ICEBERG_CATALOG_ERROR;
+            boolean isRetryable = code.isRetryable() && !(e instanceof ForbiddenRelationException);
+            throw new BobbinException(
+                    new Failure(
+                            code.name(),
+                            code.getNumber(),
+                            code.getType(),
+                            isRetryable,
+                            describeFailure(action, e),
+                            null),
+                    null);
         }
+    }
+
+    /** Returns whether a repetition would fail too, until an operator acts. */
+    public static boolean isPermanent(BobbinException failure) {
+        return !failure.getFailure().retryable() || failure.getCause() instanceof AccessDeniedException;
+    }
+
+    /** The storage reports its own failures by name, so Avro fails only on the bytes that it is given. */
+    private static boolean isCorruption(RuntimeException failure) {
+        return Throwables.getCausalChain(failure).stream()
+                .anyMatch(cause -> cause instanceof AvroRuntimeException
+                        || cause instanceof InvalidAvroMagicException
+                        || cause instanceof InvalidMetadataException);
     }
 
     public String describeFailure(String action, Throwable failure) {

@@ -79,9 +79,13 @@ public final class StorageFileIo implements FileIO {
         new NewFileStream(location).close();
     }
 
+    public List<String> getCreatedLocations() {
+        return List.copyOf(createdLocations);
+    }
+
     /** Removes every file that was created through this object. */
     public void deleteCreatedFiles() {
-        storage.deleteFiles(List.copyOf(createdLocations));
+        storage.deleteFiles(getCreatedLocations());
     }
 
     @Override

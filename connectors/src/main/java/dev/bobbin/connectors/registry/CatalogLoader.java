@@ -58,7 +58,7 @@ public final class CatalogLoader {
                             .filter(peer -> !peer.getKey().equals(name))
                             // Either catalog may hold the registration, and the other one the original.
                             .filter(peer -> sharedNames.contains(name) || sharedNames.contains(peer.getKey()))
-                            .flatMap(peer -> peer.getValue().listRelationSummaries().stream())
+                            .map(Map.Entry::getValue)
                             .toList());
             catalogs.put(name, catalog);
             if (catalog instanceof WritableIcebergCatalog iceberg) {

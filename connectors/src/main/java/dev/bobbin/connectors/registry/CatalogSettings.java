@@ -8,7 +8,6 @@ import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
-import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
@@ -41,7 +40,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
     private static final List<ConfigKey<String>> JDBC_SECRET_KEYS =
             List.of(ConnectorsConfig.CATALOG_URI, ConnectorsConfig.JDBC_PASSWORD);
 
-    Catalog createCatalog(FooterCache footers, PeerCatalogs peers) {
+    Catalog createCatalog(FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
         FileStorage storage = createStorage();
         return switch (getValue(ConnectorsConfig.TYPE)) {
             case "files" -> new FilesCatalog(name, storage, getRoot(), footers, mountChecks);
@@ -113,7 +112,8 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 path, mountChecks.createCheck(name, path, () -> DirectoryPointerStore.findIdentity(path)));
     }
 
-    private Catalog createDirectoryCatalog(FileStorage storage, FooterCache footers, PeerCatalogs peers) {
+    private Catalog createDirectoryCatalog(
+            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
         String warehouse = getRoot();
         PointerStore store = createDirectoryStore();
         return new WritableIcebergCatalog(
@@ -149,13 +149,15 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
         findValue(ConnectorsConfig.JDBC_PASSWORD).ifPresent(password -> properties.put("jdbc.password", password));
         String registeredName = findValue(ConnectorsConfig.JDBC_CATALOG_NAME).orElse(name);
         Runnable mountCheck = uri.startsWith(SQLITE_PREFIX) ? createSqliteCheck(uri) : () -> {};
+        String root = findRoot();
         return () -> {
             mountCheck.run();
-            return new JdbcPointerStore(registeredName, uri, properties);
+            return new JdbcPointerStore(registeredName, uri, properties, root);
         };
     }
 
-    private Catalog createJdbcCatalog(FileStorage storage, FooterCache footers, PeerCatalogs peers) {
+    private Catalog createJdbcCatalog(
+            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
         Supplier<PointerStore> connector = createJdbcConnector();
         String warehouse = findRoot();
         return new WritableIcebergCatalog(
@@ -176,7 +178,8 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 name, file, () -> file.toFile().length() > 0 ? Optional.of("sqlite") : Optional.empty());
     }
 
-    private Catalog createRestCatalog(FileStorage storage, FooterCache footers, PeerCatalogs peers) {
+    private Catalog createRestCatalog(
+            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
         String uri = getValue(ConnectorsConfig.CATALOG_URI);
         if (!uri.startsWith("http://") && !uri.startsWith("https://")) {
             throw createError(ConnectorsConfig.CATALOG_URI, "an HTTP or HTTPS URL");
@@ -187,6 +190,10 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 uri,
                 "rest-metrics-reporting-enabled",
                 "false",
+                // The default takes 31 s for a table whose load always fails. CatalogCalls waits for the end of an
+                // outage.
+                "rest.client.max-retries",
+                "2",
                 "rest.client.connection-timeout-ms",
                 timeoutMillis,
                 "rest.client.socket-timeout-ms",

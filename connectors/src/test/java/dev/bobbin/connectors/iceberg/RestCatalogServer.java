@@ -25,6 +25,8 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.rest.RESTCatalogAdapter;
 import org.apache.iceberg.rest.RESTCatalogServlet;
+import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.ErrorResponseParser;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
 import org.eclipse.jetty.server.Server;
 
@@ -105,7 +107,7 @@ public final class RestCatalogServer implements AutoCloseable {
         misroutedCount.set(count);
     }
 
-    /** Calls {@code status} with the path of each GET request, and answers with its result unless that is 0. */
+    /** Calls {@code status} with the path of each GET request, and answers with its result unless that is 0, or with its exception. */
     public void interceptReads(ToIntFunction<String> status) {
         readStatus = status;
     }
@@ -149,7 +151,16 @@ public final class RestCatalogServer implements AutoCloseable {
                 response.getWriter().print(remainingCount % 2 == 0 ? "no route" : "");
                 return;
             }
-            int injectedStatus = request.getMethod().equals("GET") ? readStatus.applyAsInt(request.getRequestURI()) : 0;
+            int injectedStatus;
+            try {
+                injectedStatus = request.getMethod().equals("GET") ? readStatus.applyAsInt(request.getRequestURI()) : 0;
+            } catch (RuntimeException e) {
+                ErrorResponse.Builder builder = ErrorResponse.builder();
+                RESTCatalogAdapter.configureResponseFromException(e, builder);
+                ErrorResponse error = builder.build();
+                injectedStatus = error.code();
+                response.getWriter().print(ErrorResponseParser.toJson(error));
+            }
             if (injectedStatus != 0) {
                 response.setStatus(injectedStatus);
                 return;

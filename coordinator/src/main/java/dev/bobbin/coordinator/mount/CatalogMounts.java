@@ -54,7 +54,12 @@ public final class CatalogMounts implements MountChecks, AutoCloseable {
                 () -> peers.fetchResponses(new GetCatalogView(catalog), CatalogView.class),
                 dataDirectory.resolve("catalog-identity-" + catalog));
         mounts.put(catalog, mount);
-        return mount::checkView;
+        return () -> {
+            mount.checkView();
+            if (mount.getView().identity() == null) {
+                DeclaredMounts.SYSTEM.checkMounted(path);
+            }
+        };
     }
 
     @Override

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.cli.local.LocalNode;
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.coordinator.CoordinatorConfig;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
@@ -116,16 +118,7 @@ class CatalogFaultsIT {
                             .execute(
                                     "CREATE TABLE staging.iceberg_tables (LIKE production.iceberg_tables INCLUDING ALL); CREATE TABLE staging.iceberg_namespace_properties (LIKE production.iceberg_namespace_properties INCLUDING ALL)");
                 }
-                Configuration configuration = Configuration.of(Map.of(
-                        "catalog.lake.type",
-                        "iceberg-jdbc",
-                        "catalog.lake.uri",
-                        database.getUrl() + "?currentSchema=" + schema,
-                        "catalog.lake.jdbc.user",
-                        "bobbin",
-                        "catalog.lake.location",
-                        directory.toString()));
-                try (LocalQueryRunner runner = new LocalQueryRunner(CatalogLoader.load(configuration))) {
+                try (LocalQueryRunner runner = createRunner(database, schema, directory)) {
                     runner.execute("CREATE SCHEMA s", Session.of("test", "lake", null, 0));
                 }
                 assertThat(connection
@@ -135,5 +128,63 @@ class CatalogFaultsIT {
                         .isTrue();
             }
         }
+    }
+
+    @Test
+    void onlyTheOriginalOfACopiedDatabaseDeletesFiles(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement();
+                LocalQueryRunner original = createRunner(database, "production", directory);
+                LocalQueryRunner copy = createRunner(database, "staging", directory)) {
+            Session session = Session.of("test", "lake", "s", 0);
+            statement.execute("CREATE SCHEMA production; CREATE SCHEMA staging");
+            original.execute("CREATE SCHEMA s", session);
+            original.execute("CREATE TABLE t AS SELECT 1 x", session);
+            for (String table :
+                    List.of("iceberg_tables", "iceberg_namespace_properties", "bobbin_commits", "bobbin_origins")) {
+                statement.execute(
+                        "CREATE TABLE staging.%1$s (LIKE production.%1$s INCLUDING ALL); INSERT INTO staging.%1$s TABLE production.%1$s"
+                                .formatted(table));
+            }
+
+            copy.execute("DROP TABLE t", session);
+            assertThat(original.execute("TABLE t", session).rows()).hasSize(1);
+
+            // This is the state after an upgrade of the server.
+            statement.execute("UPDATE production.bobbin_origins SET database_id = '1/2/3'");
+            original.execute("DROP TABLE t", session);
+            assertThat(directory.resolve("s")).isEmptyDirectory();
+        }
+    }
+
+    @Test
+    void rejectsACommitThatTheDatabaseAlwaysRefuses(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                LocalQueryRunner runner = createRunner(database, "public", directory)) {
+            Session session = Session.of("test", "lake", "s", 0);
+            runner.execute("CREATE SCHEMA s", session);
+            connection.createStatement().execute("ALTER TABLE iceberg_tables ALTER metadata_location TYPE varchar(10)");
+
+            assertThatThrownBy(() -> runner.execute("CREATE TABLE t AS SELECT 1 x", session))
+                    .matches(failure -> Failure.from(failure).hasCode(ConnectorErrorCode.ICEBERG_COMMIT_REFUSED));
+        }
+    }
+
+    private static LocalQueryRunner createRunner(PostgresServer database, String schema, Path location) {
+        return new LocalQueryRunner(CatalogLoader.load(Configuration.of(Map.of(
+                "catalog.lake.type",
+                "iceberg-jdbc",
+                "catalog.lake.uri",
+                database.getUrl() + "?currentSchema=" + schema,
+                "catalog.lake.jdbc.user",
+                "bobbin",
+                "catalog.lake.outage-timeout",
+                "2s",
+                "catalog.lake.location",
+                location.toString()))));
     }
 }

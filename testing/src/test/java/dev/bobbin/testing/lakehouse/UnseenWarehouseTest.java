@@ -3,15 +3,12 @@ package dev.bobbin.testing.lakehouse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.coordinator.mount.CatalogMounts;
 import dev.bobbin.core.config.Configuration;
-import dev.bobbin.core.type.Column;
-import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.testing.ExpectedFailure;
@@ -24,7 +21,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The faults for which a node has nothing to compare with. */
+/** A mount that no node has seen, and that the machine does not declare, leaves nothing to compare with. */
 class UnseenWarehouseTest {
     @TempDir
     Path root;
@@ -38,34 +35,6 @@ class UnseenWarehouseTest {
         Files.createDirectory(warehouse);
 
         assertThat(catchThrowable(() -> createSchemaInNewCluster(warehouse))).isNotNull();
-    }
-
-    @Test
-    @ExpectedFailure("a copy of a JDBC catalog's database without its files deletes the original's")
-    void aDropInACopiedDatabaseKeepsTheOriginalsFiles() throws IOException {
-        WritableCatalog original = openJdbcCatalog("original");
-        commitChange(original, original.beginCreateSchema(createKey(), "s", SaveMode.FAIL));
-        TableDefinition definition = TableDefinition.ofColumns(List.of(new Column("x", SimpleType.BIGINT)));
-        commitChange(
-                original,
-                original.beginCreateTable(createKey(), "s", "t", definition, SaveMode.FAIL, List.of())
-                        .handle());
-        Files.copy(root.resolve("original.db"), root.resolve("copy.db"));
-        WritableCatalog copy = openJdbcCatalog("copy");
-        commitChange(copy, copy.beginDropTable(createKey(), "s", "t"));
-
-        assertThat(root.resolve("original")).isDirectoryRecursivelyContaining("glob:**.metadata.json");
-    }
-
-    private WritableCatalog openJdbcCatalog(String name) throws IOException {
-        return CatalogLoader.load(Configuration.of(Map.of(
-                        "catalog.lake.type",
-                        "iceberg-jdbc",
-                        "catalog.lake.uri",
-                        "jdbc:sqlite:" + root.resolve(name + ".db"),
-                        "catalog.lake.location",
-                        Files.createDirectory(root.resolve(name)).toString())))
-                .getWritableCatalog("lake");
     }
 
     private static void commitChange(WritableCatalog catalog, ChangeHandle change) {

@@ -37,7 +37,6 @@ import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
-import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.connectors.iceberg.schema.IcebergViews;
 import dev.bobbin.connectors.iceberg.schema.PartitionFields;
@@ -86,7 +85,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     private static final Logger LOG = LoggerFactory.getLogger(WritableIcebergCatalog.class);
 
     private final WriteVisibility visibility;
-    private final PeerCatalogs peers;
+    private final Supplier<List<WritableIcebergCatalog>> peerCatalogs;
 
     /** @param root the catalog's configured location, if it has one */
     public WritableIcebergCatalog(
@@ -96,15 +95,10 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
             FooterCache footers,
             @Nullable String root,
             MountChecks mountChecks,
-            PeerCatalogs peers) {
+            Supplier<List<WritableIcebergCatalog>> peerCatalogs) {
         super(calls, metastore, storage, footers);
         visibility = new WriteVisibility(storage, root, mountChecks);
-        this.peers = peers;
-    }
-
-    /** Lists the tables and views for a peer catalog. It does not wait for the end of an outage. */
-    public List<RelationSummary> listRelationSummaries() {
-        return calls.callOnce("list its tables and views", () -> metastore.get().listRelations());
+        this.peerCatalogs = peerCatalogs;
     }
 
     @Override
@@ -453,12 +447,15 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public CommitResult commit(ChangeHandle change, List<byte[]> files, CommitFence fence) {
         Metastore connected = calls.call("connect", metastore);
         ChangePayload payload = decodePayload(change);
-        if (payload.change() instanceof FileWrite write) {
-            Optional<BobbinException> error =
-                    findStorageError(change.idempotencyKey(), write, decodeFiles(files), fence);
-            if (error.isPresent()) {
-                return new CommitResult.Rejected(error.get());
-            }
+        Optional<BobbinException> error = switch (payload.change()) {
+            case FileWrite write -> findStorageError(change.idempotencyKey(), write, decodeFiles(files), fence);
+            case SchemaChange.DropSchema drop
+            when !drop.drops().isEmpty() && !fence.mayHavePassed() ->
+                calls.call("prepare a commit", () -> drop.findNotEmptyError(connected));
+            default -> Optional.empty();
+        };
+        if (error.isPresent()) {
+            return new CommitResult.Rejected(error.get());
         }
         Map<String, CatalogChange> steps = payload.getSteps(change.idempotencyKey());
         Map<String, ChangeOutcome> outcomes = new HashMap<>();
@@ -466,16 +463,31 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 key,
                 new Committer(connected, storage, reader, calls, key, step, payload.clientKey())
                         .commit(decodeFiles(files), fence)));
+        PeerCatalogs peers = ClusterCatalogs.createForCommit(peerCatalogs.get());
         if (!connected.hasLedger()) {
-            steps.forEach((key, step) -> purgeEarly(connected, key, step, requireNonNull(outcomes.get(key))));
+            FileCleaner cleaner = new FileCleaner(connected, storage, peers);
+            steps.forEach((key, step) -> purgeEarly(cleaner, key, step, requireNonNull(outcomes.get(key))));
         }
         ChangeOutcome outcome = requireNonNull(outcomes.get(change.idempotencyKey()));
         if (outcome.rejection() != null) {
             return new CommitResult.Rejected(
                     new BobbinException(addCompletedDrops(outcome.rejection(), steps, outcomes), null));
         }
-        List<String> warnings = calls.call(
-                "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage, peers));
+        List<String> warnings;
+        try {
+            warnings = calls.call(
+                    "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage, peers));
+        } catch (BobbinException e) {
+            if (!CatalogCalls.isPermanent(e)) {
+                throw e;
+            }
+            if (payload.change() instanceof RemoveOrphanFiles) {
+                return new CommitResult.Rejected(e);
+            }
+            warnings = List.of(
+                    "The snapshots are expired, but the deletion of their files is incomplete: %s. Repeat the statement once that is resolved, or run remove_orphan_files"
+                            .formatted(e.getMessage()));
+        }
         warnings.forEach(warning -> LOG.warn("{}: {}", change.target(), warning));
         return new CommitResult.Committed(outcome.rowCount(), warnings);
     }
@@ -497,12 +509,10 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     }
 
     /** Without a ledger, the clean-up knows only the statement's outcome, and not that of each table of a schema. */
-    private void purgeEarly(Metastore connected, String key, CatalogChange step, ChangeOutcome outcome) {
+    private void purgeEarly(FileCleaner cleaner, String key, CatalogChange step, ChangeOutcome outcome) {
         if (step instanceof MoveRelation move && outcome.rejection() == null) {
             try {
-                calls.run(
-                        "delete the files of " + move.name(),
-                        () -> new FileCleaner(connected, storage, peers).purgeFiles(key, move, true));
+                calls.run("delete the files of " + move.name(), () -> cleaner.purgeFiles(key, move, true));
             } catch (BobbinException e) {
                 LOG.warn("Leaving the files of {} to the clean-up: {}", move.name(), e.getMessage());
             }
@@ -548,7 +558,8 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 .getSteps(change.idempotencyKey())
                 .forEach((key, step) -> calls.run(
                         "remove the unused files of " + change,
-                        () -> new FileCleaner(metastore.get(), storage, peers)
+                        () -> new FileCleaner(
+                                        metastore.get(), storage, ClusterCatalogs.createForCleanUp(peerCatalogs.get()))
                                 .cleanUp(key, step, decodeFiles(keptFiles), committed)));
     }
 

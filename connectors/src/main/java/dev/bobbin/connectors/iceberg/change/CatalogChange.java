@@ -22,6 +22,7 @@ public sealed interface CatalogChange
      * Reads the catalog and returns the update that makes the change on that state.
      *
      * @throws BobbinException of a user error if the change is invalid in that state
+     * @throws org.apache.iceberg.exceptions.CommitFailedException if the catalog must be read again
      */
     CommitDecision decideUpdate(CommitAttempt attempt);
 

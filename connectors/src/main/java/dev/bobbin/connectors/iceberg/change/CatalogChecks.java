@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.CommitFailedException;
 
 /** The preconditions that several changes share. */
 public final class CatalogChecks {
@@ -40,6 +41,9 @@ public final class CatalogChecks {
             throw new BobbinException(
                     StandardErrorCode.TABLE_ALREADY_EXISTS,
                     "A table or view named '%s' already exists".formatted(name));
+        }
+        if (metastore.undoMovesFrom(name)) {
+            throw new CommitFailedException("An unfinished move has given back the name %s", name);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.schema.NameChanges;
@@ -7,6 +9,7 @@ import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.error.BobbinException;
+import java.util.UUID;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -57,6 +60,13 @@ public record CreateTable(
         if (base != null) {
             CatalogChecks.checkPartitionFieldNames(metastore, base, empty);
             empty = NameChanges.recordNames(base, empty, attempt.newFiles());
+        } else if (metastore.hasLedger()) {
+            // The metadata file of a failed attempt must not look like that of another table with the same data files.
+            empty = TableMetadata.buildFrom(empty)
+                    .assignUUID(UUID.nameUUIDFromBytes(attempt.key().getBytes(UTF_8))
+                            .toString())
+                    .discardChanges()
+                    .build();
         }
         return attempt.appendFiles(table.name(), base, empty, empty.spec());
     }

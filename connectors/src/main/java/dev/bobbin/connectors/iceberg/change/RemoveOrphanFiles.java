@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.change;
 
 import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.deletion.AttemptRecords;
 import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
 import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
@@ -19,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -31,8 +31,6 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
 
     /** Much longer than {@code query.commit-timeout}. The files that a commit attempt writes stay this long. */
     private static final Duration MAX_COMMIT_DURATION = Duration.ofDays(1);
-
-    private static final Pattern COMMIT_FILE = Pattern.compile(".*\\.(avro|puffin|metadata\\.json)", Pattern.DOTALL);
 
     /** A directory outside the table's location may hold the files of other tables, whose metadata cannot be found. */
     public static void checkDirectories(QualifiedName name, TableMetadata table) {
@@ -96,7 +94,7 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
                         .isPresent()) {
             return MAX_WRITE_DURATION;
         }
-        return COMMIT_FILE.matcher(location).matches() ? MAX_COMMIT_DURATION : Duration.ZERO;
+        return AttemptRecords.isMetadataFile(location) ? MAX_COMMIT_DURATION : Duration.ZERO;
     }
 
     private static Set<String> getWriteKeys(Set<String> locations) {

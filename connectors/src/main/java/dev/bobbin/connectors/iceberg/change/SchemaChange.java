@@ -6,8 +6,10 @@ import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The changes of schemas. */
 public final class SchemaChange {
@@ -34,6 +36,27 @@ public final class SchemaChange {
 
     /** @param drops of the schema's tables and views, each of which is a commit of its own before this one */
     public record DropSchema(String schema, List<CatalogChange> drops) implements CatalogChange {
+        /** Returns the error with which this change would end after {@code drops}, because the schema has other tables or views. */
+        public Optional<BobbinException> findNotEmptyError(Metastore metastore) {
+            Set<String> names = new HashSet<>(metastore.listTables(schema));
+            names.addAll(metastore.listViews(schema));
+            for (CatalogChange drop : drops) {
+                if (drop instanceof MoveRelation move
+                        && names.contains(move.name().name())
+                        && move.isAtSource(metastore)) {
+                    names.remove(move.name().name());
+                } else if (drop instanceof DropDamagedRelation damaged) {
+                    names.remove(damaged.pointer().name().name());
+                }
+            }
+            return names.isEmpty() ? Optional.empty() : Optional.of(createNotEmptyError());
+        }
+
+        private BobbinException createNotEmptyError() {
+            return new BobbinException(
+                    StandardErrorCode.SCHEMA_NOT_EMPTY, "Cannot drop non-empty schema '%s'".formatted(schema));
+        }
+
         @Override
         public CommitDecision decideUpdate(CommitAttempt attempt) {
             Metastore metastore = attempt.metastore();
@@ -46,8 +69,7 @@ public final class SchemaChange {
             CatalogChecks.checkSchemaExists(metastore, schema);
             if (!metastore.listTables(schema).isEmpty()
                     || !metastore.listViews(schema).isEmpty()) {
-                throw new BobbinException(
-                        StandardErrorCode.SCHEMA_NOT_EMPTY, "Cannot drop non-empty schema '%s'".formatted(schema));
+                throw createNotEmptyError();
             }
             return CommitDecision.of(new Update.DropSchema(schema));
         }

@@ -60,6 +60,13 @@ final class StagedTable extends StaticTableOperations {
         return new CommitDecision(new Update.PutTable(name, base, result), outcome);
     }
 
+    /** Returns the table's own metadata with the changes of an operation of {@link #getTable()} that adds no snapshot. */
+    TableMetadata applyChanges() {
+        TableMetadata.Builder builder = TableMetadata.buildFrom(result);
+        metadata.changes().forEach(change -> change.applyTo(builder));
+        return builder.build();
+    }
+
     @Override
     public TableMetadata current() {
         return metadata;

@@ -65,7 +65,7 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
             case Update.PutTable(QualifiedName _, TableMetadata base, TableMetadata updated)
             when base != null -> {
                 List<NamedTable> tables = ((TableChange) change).table().searchCatalog(metastore);
-                yield tables.isEmpty() && !hasLaterVersion(base)
+                yield tables.isEmpty() && !hasLaterVersion(base) && !wasPurged(base, updated)
                         ? Effect.Status.NOT_APPLIED
                         : findTableEffect(tables, List.of(new RecentCommits(updated).getLastNumber()));
             }
@@ -128,6 +128,15 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
                         .stream()
                         .anyMatch(version ->
                                 new RecentCommits(version).findOutcome(key).isPresent());
+    }
+
+    /** A drop deletes the manifest list of a new snapshot if the table had that snapshot, and does so before the metadata files. */
+    private boolean wasPurged(TableMetadata base, TableMetadata updated) {
+        return updated.snapshots().stream()
+                .filter(snapshot -> base.snapshot(snapshot.snapshotId()) == null)
+                .anyMatch(snapshot -> !new StorageFileIo(storage)
+                        .newInputFile(snapshot.manifestListLocation())
+                        .exists());
     }
 
     private Effect findMoveEffect(MoveRelation move) {

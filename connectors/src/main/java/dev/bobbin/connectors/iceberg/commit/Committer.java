@@ -7,8 +7,11 @@ import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CommitAttempt;
 import dev.bobbin.connectors.iceberg.change.CommitDecision;
+import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
+import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.change.TableChange;
+import dev.bobbin.connectors.iceberg.deletion.AttemptRecords;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
@@ -28,6 +31,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.jspecify.annotations.Nullable;
 
@@ -66,11 +70,26 @@ public record Committer(
         try {
             return calls.retry().call(Committer::isRefusal, () -> commitDespiteConflicts(files, fence, swaps));
         } catch (BobbinException e) {
+            if (isRefusal(e) && metastore.hasLedger()) {
+                return recordRejection(ChangeOutcome.ofRejection(e.getFailure()), fence)
+                        .orElseThrow(() -> e);
+            }
             if (isRefusal(e) && findEffect(fence, swaps) == Effect.Status.NOT_APPLIED) {
                 return ChangeOutcome.ofRejection(e.getFailure());
             }
             throw e;
         }
+    }
+
+    /** If the ledger refuses the rejection too, it holds only if no other call can have a swap in flight. */
+    private Optional<ChangeOutcome> recordRejection(ChangeOutcome rejection, CommitFence fence) {
+        var _ = calls.call(
+                "commit",
+                () -> metastore
+                        .prepareSwap(key, new Update.None(), rejection, new StorageFileIo(storage))
+                        .apply(fence));
+        return calls.call("read its ledger", () -> metastore.findOutcome(key))
+                .or(() -> Optional.of(rejection).filter(_ -> !fence.mayHavePassed()));
     }
 
     private static boolean isRefusal(RuntimeException failure) {
@@ -98,7 +117,11 @@ public record Committer(
     private Optional<ChangeOutcome> tryCommit(CommitAttempt attempt, CommitFence fence, SentSwaps swaps) {
         boolean mayBeCommitted = false;
         try {
-            CommitDecision decision = calls.call("prepare a commit", () -> decideUpdate(attempt));
+            CommitDecision decision = calls.call("prepare a commit", () -> tryDecideUpdate(attempt))
+                    .orElse(null);
+            if (decision == null) {
+                return Optional.empty();
+            }
             Effect effect = metastore.hasLedger() ? Effect.Status.NOT_APPLIED : findEffect(fence, swaps);
             if (effect instanceof Effect.Applied(ChangeOutcome outcome)) {
                 return confirmOutcome(outcome);
@@ -115,9 +138,18 @@ public record Committer(
             Swap swap = calls.call(
                     "prepare a commit",
                     () -> metastore.prepareSwap(key, update, decision.outcome(), attempt.newFiles()));
+            if (change instanceof SnapshotChange write && update instanceof Update.PutTable put) {
+                new AttemptRecords(storage, write.directory())
+                        .writeRecord(CommitMarkers.getSnapshotId(put.updated()), attempt.newFiles());
+            }
             fence.checkLeadership();
             mayBeCommitted = true;
-            Swap.Result result = calls.callOnce("commit", () -> swap.apply(fence));
+            Swap.Result result;
+            try {
+                result = calls.callOnce("commit", () -> swap.apply(fence));
+            } catch (BobbinException e) {
+                return confirmOutcome(findUnacknowledgedOutcome().orElseThrow(() -> e));
+            }
             if (result == Swap.Status.APPLIED) {
                 return confirmOutcome(decision.outcome());
             }
@@ -133,6 +165,18 @@ public record Committer(
             if (!mayBeCommitted) {
                 attempt.newFiles().deleteCreatedFiles();
             }
+        }
+    }
+
+    /** Looks at the change's target once after a lost response, before other statements can remove the evidence. */
+    private Optional<ChangeOutcome> findUnacknowledgedOutcome() {
+        try {
+            return metastore.hasLedger()
+                    ? Optional.empty()
+                    : calls.callOnce(LOOK_UP_ACTION, () -> change.findEffect(metastore, key));
+        } catch (BobbinException _) {
+            // The caller throws the swap's failure, and the next call looks again.
+            return Optional.empty();
         }
     }
 
@@ -182,6 +226,14 @@ public record Committer(
         if (result instanceof Swap.Refused(RuntimeException cause)) {
             throw new BobbinException(
                     ConnectorErrorCode.ICEBERG_COMMIT_REFUSED, calls.describeFailure("commit", cause));
+        }
+    }
+
+    private Optional<CommitDecision> tryDecideUpdate(CommitAttempt attempt) {
+        try {
+            return Optional.of(decideUpdate(attempt));
+        } catch (CommitFailedException _) {
+            return Optional.empty();
         }
     }
 

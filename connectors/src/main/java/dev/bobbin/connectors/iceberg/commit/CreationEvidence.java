@@ -73,7 +73,7 @@ record CreationEvidence(Metastore metastore, FileStorage storage, String key, Cr
             return true;
         }
         List<String> firstVersions = listMetadata().getMetadataFiles().stream()
-                .filter(location -> IcebergLocations.getFileName(location).matches("0+-.*"))
+                .filter(MetadataDirectory::isFirstVersion)
                 .toList();
         return firstVersions.size() > 1
                 && countVersions(firstVersions) > 1

@@ -5,9 +5,11 @@ import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.iceberg.change.CreateTable;
+import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
 import dev.bobbin.connectors.iceberg.change.MoveRelation;
 import dev.bobbin.connectors.iceberg.change.RecentCommits;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
+import dev.bobbin.connectors.iceberg.deletion.AttemptRecords;
 import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
 import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
@@ -20,6 +22,7 @@ import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.connectors.iceberg.writer.WrittenFile;
 import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
@@ -51,11 +54,15 @@ public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs
                 }
                 new CommitEvidence(metastore, storage, key, change).removeRepeatedCreation();
             }
+            recorded.ifPresent(outcome -> removeFilesOfKilledAttempts(key, snapshotChange, outcome));
             removeUnusedFiles(
                     key, snapshotChange, recorded.filter(outcome -> outcome.rejection() == null), keptFiles, committed);
         } else if (change instanceof MoveRelation move) {
             metastore.undoMove(key, move.kind(), move.name());
             purgeFiles(key, move, committed);
+        } else if (change instanceof ExpireSnapshots expiry && committed) {
+            // The statement has reported the files that must stay.
+            var _ = expiry.finishExpiries(metastore, storage, peers);
         }
     }
 
@@ -73,6 +80,20 @@ public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs
             getGuard().purgeTable(location, move.ownedDirectory());
         } else if (location != null) {
             getGuard().purgeView(location, move.ownedDirectory());
+        }
+    }
+
+    /** The winner of a committed change is known only while the table has its snapshot. */
+    private void removeFilesOfKilledAttempts(String key, SnapshotChange change, ChangeOutcome outcome) {
+        AttemptRecords attempts = new AttemptRecords(storage, change.directory());
+        boolean hasWinner = outcome.rejection() == null;
+        if (attempts.listRecords().size() > (hasWinner ? 1 : 0)) {
+            metastore
+                    .findTable(change.table().name())
+                    .filter(table -> hasWinner
+                            ? new RecentCommits(table).findSnapshotOutcome(key).isPresent()
+                            : change.table().matches(table))
+                    .ifPresent(table -> getGuard().deleteFilesOfLosers(attempts, table));
         }
     }
 
@@ -140,7 +161,7 @@ public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs
                                     ? create.location()
                                     : change.directory(),
                             Set.of());
-        } else if (commit.isPresent() && commit.get().filesDigest() == null) {
+        } else if (commit.isPresent() ? commit.get().filesDigest() == null : isIgnoredCreation(key, change)) {
             getGuard().deleteUncommittedFiles(change.directory(), markers);
         } else if (commit.isEmpty()
                 || Objects.equals(commit.get().filesDigest(), WrittenFile.computeDigest(keptFiles))) {
@@ -148,6 +169,14 @@ public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs
                     .deleteUncommittedFiles(
                             change.directory(), Sets.union(markers, selectCommittedLocations(key, change, keptFiles)));
         }
+    }
+
+    /** The caller has found no marker, so no swap was sent. Only IF NOT EXISTS lets a creation succeed without one. */
+    private boolean isIgnoredCreation(String key, SnapshotChange change) {
+        return !metastore.hasLedger()
+                && change instanceof CreateTable create
+                && create.mode() == SaveMode.IGNORE
+                && !isInCatalog(key, change);
     }
 
     /** In format version 3 the commit has converted the tasks' position deletes to deletion vectors. */

@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the files of tables and views. A file is deleted only with proof that it is one table's alone: it was written for
  * that table, the catalog has no other table or view that refers to it, and neither has the table's metadata directory,
- * and no peer catalog has a registration of the table that refers to it.
+ * no table or view of a peer catalog refers to it, and the catalog is no copy of another one that may.
  * Every call can be repeated.
  */
 public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
@@ -51,6 +51,9 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
 
     /** Another engine's file of less than this age may be of a table that it has not committed yet. */
     private static final Duration MAX_FOREIGN_WRITE_DURATION = Duration.ofDays(1);
+
+    private static final String COPY_REASON =
+            "the catalog's database is a copy, and the original may use them. If the original is retired, delete this catalog's row of the table bobbin_origins";
 
     /**
      * Deletes the files of a dropped table. The file at {@code metadataLocation} goes last.
@@ -64,6 +67,10 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         if (table == null || !IcebergLocations.allowsDeletion(table)) {
             return;
         }
+        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(table))) {
+            LOG.warn("Keeping the files in {}, because {}", table.location(), COPY_REASON);
+            return;
+        }
         // The listings precede the search of the catalog, so they have no file of a table that is created after it.
         MetadataDirectory directory =
                 new MetadataDirectory(storage, listIfPermitted(IcebergLocations.getMetadataDirectory(table)));
@@ -71,15 +78,12 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         if (IcebergLocations.isInside(IcebergLocations.getDataDirectory(table), table.location())) {
             listing.putAll(listIfPermitted(IcebergLocations.getDataDirectory(table)));
         }
-        Map<String, String> uuids = directory.readUuids(MetadataDirectory.getHistory(table));
+        Map<String, String> uuids = readUuids(directory, table);
         List<TableMetadata> versions = selectLastVersions(table, directory.readLaterVersions(table));
         OtherRelations others = new OtherRelations(
-                metastore,
-                io,
+                storage,
                 table,
-                Stream.concat(
-                                metastore.listRelations().stream(),
-                                listPeerRegistrations(table.uuid(), metadataLocation).stream())
+                Stream.concat(listOwnRelations().stream(), listPeerRelations(metadataLocation).stream())
                         .toList(),
                 selectForeign(uuids, table));
         if (others.includesSameTable()
@@ -98,6 +102,11 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
             }
             files.ifPresent(found -> addOwnFiles(levels, found, io));
         }
+        for (TableMetadata start :
+                new UnfinishedExpiries(table, io).findStartVersions().values()) {
+            MetadataFiles.readIfValid(() -> TableFiles.list(start, io, true))
+                    .ifPresent(found -> addOwnFiles(levels, found, io));
+        }
         levels.add(selectUnreferenced(listing, versions, isExclusive));
         levels.add(Maps.filterValues(uuids, uuid -> uuid.equals(table.uuid())).keySet());
         levels.add(Set.of(metadataLocation));
@@ -114,11 +123,12 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
                 .map(ViewMetadata::uuid)
                 .orElse(null);
         String directory = IcebergLocations.getParent(metadataLocation);
-        if (uuid == null) {
+        if (uuid == null || metastore.sharesFilesWithOriginal(List.of(directory))) {
             return;
         }
         List<RelationSummary> relations = Stream.concat(
-                        metastore.listRelations().stream(), listPeerRegistrations(uuid, metadataLocation).stream())
+                        listOwnRelations().stream(), listPeerRelations(metadataLocation).stream())
+                .map(ListedRelation::summary)
                 .filter(other -> other.kind() == Kind.VIEW)
                 .toList();
         if (relations.stream()
@@ -140,7 +150,11 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         }
     }
 
-    /** Deletes the files of the snapshots that {@code start} has and {@code current} lacks. Returns a warning for those that stay. */
+    /**
+     * Deletes the files of the snapshots that {@code start} has and {@code current} lacks. Returns a warning for those that must stay.
+     *
+     * @throws BobbinException if it is unknown which of them another table uses
+     */
     public List<String> deleteExpiredFiles(TableMetadata start, NamedTable current) {
         FileIO io = new StorageFileIo(storage);
         RealLocations realLocations = new RealLocations();
@@ -157,12 +171,15 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         if (!IcebergLocations.allowsDeletion(current.metadata())) {
             return describeKeptFiles(expired, "the table's property gc.enabled is false");
         }
+        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(start))) {
+            return describeKeptFiles(expired, COPY_REASON);
+        }
         Set<String> imported = new ImportedFiles(start, io).selectImported(expired);
         Set<String> used;
         try {
             used = findOtherRelations(current, Map.of()).selectUsed(Sets.difference(Set.copyOf(expired), imported));
         } catch (OtherRelations.UnreadableException e) {
-            return describeKeptFiles(expired, String.valueOf(e.getMessage()));
+            throw new BobbinException(ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE, String.valueOf(e.getMessage()));
         }
         levels.forEach(level -> deleteFiles(Sets.difference(Set.copyOf(level), Sets.union(imported, used))));
         return Stream.concat(
@@ -183,8 +200,11 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         if (candidates.isEmpty() || !IcebergLocations.allowsDeletion(metadata)) {
             return List.of();
         }
+        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(metadata))) {
+            return describeKeptFiles(candidates, COPY_REASON);
+        }
         MetadataDirectory directory = MetadataDirectory.list(storage, IcebergLocations.getMetadataDirectory(metadata));
-        Map<String, String> uuids = directory.readUuids(MetadataDirectory.getHistory(metadata));
+        Map<String, String> uuids = readUuids(directory, metadata);
         // A table of format version 1 may have no UUID. Its metadata is told from the remains of a killed writer by
         // parsing it.
         directory.getMetadataFiles().stream()
@@ -209,6 +229,25 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
      */
     public void deleteUncommittedFiles(String directory, Set<String> keptLocations) {
         storage.cleanDirectory(directory, keptLocations);
+    }
+
+    /**
+     * Deletes the metadata files of the commit attempts whose snapshots {@code table} lacks.
+     *
+     * @param table the caller has proof that no such attempt has been committed, or ever will be
+     */
+    public void deleteFilesOfLosers(AttemptRecords attempts, TableMetadata table) {
+        List<String> locations = attempts.readLocationsOfLosers(table).stream()
+                .filter(location -> IcebergLocations.getFileDirectories(table).stream()
+                        .anyMatch(directory -> IcebergLocations.isInside(location, directory)))
+                .toList();
+        if (!locations.isEmpty()) {
+            Set<String> live =
+                    TableFiles.list(table, new StorageFileIo(storage), false).getNormalizedLocations();
+            deleteFiles(locations.stream()
+                    .filter(location -> !live.contains(IcebergLocations.normalize(location)))
+                    .toList());
+        }
     }
 
     private void deleteFiles(Collection<String> locations) {
@@ -241,34 +280,29 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
     }
 
     private OtherRelations findOtherRelations(NamedTable table, Map<String, String> foreignUuids) {
-        List<RelationSummary> relations = metastore.listRelations().stream()
-                .filter(relation -> !relation.name().equals(table.name())
-                        || !Objects.equals(relation.uuid(), table.metadata().uuid()))
-                .toList();
-        List<RelationSummary> registrations;
+        List<ListedRelation> relations = new ArrayList<>(listOwnRelations());
+        relations.removeIf(relation -> relation.summary().name().equals(table.name())
+                && Objects.equals(relation.summary().uuid(), table.metadata().uuid()));
         try {
-            registrations = listPeerRegistrations(
-                    table.metadata().uuid(), table.metadata().metadataFileLocation());
+            relations.addAll(listPeerRelations(table.metadata().metadataFileLocation()));
         } catch (BobbinException e) {
             throw new OtherRelations.UnreadableException("another catalog", e);
         }
-        return new OtherRelations(
-                metastore,
-                new StorageFileIo(storage),
-                table.metadata(),
-                Stream.concat(relations.stream(), registrations.stream()).toList(),
-                foreignUuids);
+        return new OtherRelations(storage, table.metadata(), relations, foreignUuids);
     }
 
-    /** An unreadable entry has no UUID, so it counts as a registration if it is unavailable or its metadata file is in the same directory. */
-    private List<RelationSummary> listPeerRegistrations(@Nullable String uuid, String metadataLocation) {
+    private List<ListedRelation> listOwnRelations() {
+        return ListedRelation.listAll(metastore::listRelations, new StorageFileIo(storage));
+    }
+
+    /** A readable table without a UUID would equal every other such table, so it counts only if it uses the same metadata directory. */
+    private List<ListedRelation> listPeerRelations(String metadataLocation) {
         String directory = IcebergLocations.getParent(metadataLocation);
         return peers.listRelations().stream()
-                .filter(relation -> relation.uuid() == null
-                        ? relation.isUnavailable()
-                                || relation.directories().stream()
-                                        .anyMatch(other -> IcebergLocations.isInside(other, directory))
-                        : relation.uuid().equals(uuid))
+                .filter(relation -> relation.summary().uuid() != null
+                        || !relation.summary().isReadable()
+                        || relation.summary().directories().stream()
+                                .anyMatch(other -> IcebergLocations.isInside(other, directory)))
                 .toList();
     }
 
@@ -301,7 +335,8 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
                     && !location.endsWith(".puffin")
                     && !IcebergLocations.isInside(location, IcebergLocations.getMetadataDirectory(table))
                     && modificationTime.isAfter(cutoff);
-            if ((key.filter(keys::contains).isPresent() && location.endsWith(".parquet"))
+            if ((key.filter(keys::contains).isPresent()
+                            && (location.endsWith(".parquet") || location.endsWith(AttemptRecords.SUFFIX)))
                     || (isExclusive && !mayBeForeignWrite && isInLocation.test(location))) {
                 selected.add(location);
             }
@@ -335,6 +370,27 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         List<String> history = MetadataDirectory.getHistory(version);
         int index = history.indexOf(last.metadataFileLocation());
         return index >= 0 && index < history.size() - 2;
+    }
+
+    /**
+     * Returns the UUID of the table or view to which each metadata file outside the log of {@code table} belongs. A failed attempt of
+     * the table's creation can have a UUID of its own, from a REST server or an earlier release.
+     */
+    private Map<String, String> readUuids(MetadataDirectory directory, TableMetadata table) {
+        Map<String, String> uuids = directory.readUuids(MetadataDirectory.getHistory(table));
+        Set<String> keys = ImportedFiles.getWriteKeys(table);
+        for (String location : selectForeign(uuids, table).keySet()) {
+            if (table.uuid() != null && MetadataDirectory.isFirstVersion(location)) {
+                MetadataFiles.findMetadata(new StorageFileIo(storage), location)
+                        .filter(version -> version.previousFiles().isEmpty()
+                                && version.snapshots().size() == 1)
+                        .filter(version -> ImportedFiles.getWriteKeys(version).stream()
+                                .anyMatch(key ->
+                                        keys.contains(key) || table.location().endsWith(key)))
+                        .ifPresent(_ -> uuids.put(location, table.uuid()));
+            }
+        }
+        return uuids;
     }
 
     private static Map<String, String> selectForeign(Map<String, String> uuids, TableMetadata table) {

@@ -4,13 +4,14 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
-import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.core.error.Failure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,9 +19,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.view.ViewMetadataParser;
@@ -41,44 +44,44 @@ final class OtherRelations {
     private static final int MAX_RELOAD_COUNT = 3;
 
     private final RealLocations realLocations = new RealLocations();
-    private final Metastore metastore;
+    private final FileStorage storage;
     private final FileIO io;
     private final TableMetadata table;
-    private final List<RelationSummary> neighbors = new ArrayList<>();
-    private final List<RelationSummary> importers = new ArrayList<>();
+    private final List<ListedRelation> neighbors = new ArrayList<>();
+    private final List<ListedRelation> importers = new ArrayList<>();
     private final Map<String, String> foreignUuids;
 
     /**
-     * @param relations those of the catalog, without the table's own entry
+     * @param relations those of the catalog and its peers, without the table's own entry
      * @param foreignUuids by location, of the metadata files of other tables and views in the table's metadata directory
      */
     OtherRelations(
-            Metastore metastore,
-            FileIO io,
+            FileStorage storage,
             TableMetadata table,
-            List<RelationSummary> relations,
+            List<ListedRelation> relations,
             Map<String, String> foreignUuids) {
-        this.metastore = metastore;
-        this.io = io;
+        this.storage = storage;
+        io = new StorageFileIo(storage);
         this.table = table;
         this.foreignUuids = foreignUuids;
         Set<String> uuids = new HashSet<>(foreignUuids.values());
         Set<String> directories = IcebergLocations.getFileDirectories(table);
-        for (RelationSummary relation : relations) {
+        for (ListedRelation listed : relations) {
+            RelationSummary relation = listed.summary();
             if (relation.isUnavailable()
                     || hasSameUuid(relation)
                     || uuids.contains(relation.uuid())
                     || overlaps(relation, directories)) {
-                neighbors.add(relation);
+                neighbors.add(listed);
             } else if (relation.mayImportFiles()) {
-                importers.add(relation);
+                importers.add(listed);
             }
         }
     }
 
     /** Returns whether the catalog has the table itself under another name. */
     boolean includesSameTable() {
-        return neighbors.stream().anyMatch(this::hasSameUuid);
+        return neighbors.stream().map(ListedRelation::summary).anyMatch(this::hasSameUuid);
     }
 
     boolean sharesDirectories() {
@@ -101,13 +104,18 @@ final class OtherRelations {
         neighbors.forEach(neighbor -> forEachFile(neighbor, markUsed));
         importers.forEach(importer -> forEachFileOfImporter(importer, markUsed, MAX_RELOAD_COUNT));
         Set<String> unlisted = new TreeSet<>(foreignUuids.values());
-        neighbors.stream().map(RelationSummary::uuid).filter(Objects::nonNull).forEach(unlisted::remove);
+        neighbors.stream()
+                .map(neighbor -> neighbor.summary().uuid())
+                .filter(Objects::nonNull)
+                .forEach(unlisted::remove);
         unlisted.forEach(uuid -> forEachFileOfUnlisted(uuid, markUsed));
         return used;
     }
 
     /** A missing manifest counts as unreadable, since a newer version of the table may have taken over its files. */
-    private void forEachFile(RelationSummary relation, Consumer<String> consumer) {
+    private static void forEachFile(ListedRelation listed, Consumer<String> consumer) {
+        RelationSummary relation = listed.summary();
+        FileIO io = listed.io();
         String location = relation.metadataLocation();
         if (!relation.isReadable() || location == null) {
             throw new UnreadableException(relation.name(), null);
@@ -128,14 +136,15 @@ final class OtherRelations {
      * A file can be missing because the importer has expired it since the listing, so the catalog is read again. If the version is still
      * current then, it is damaged. Such a table in other directories does not block every deletion in the catalog.
      */
-    private void forEachFileOfImporter(RelationSummary importer, Consumer<String> consumer, int remainingReloadCount) {
+    private void forEachFileOfImporter(ListedRelation listed, Consumer<String> consumer, int remainingReloadCount) {
         try {
-            forEachFile(importer, consumer);
+            forEachFile(listed, consumer);
         } catch (UnreadableException e) {
             if (remainingReloadCount == 0 || Failure.from(e).hasCode(ConnectorErrorCode.STORAGE_ERROR)) {
                 throw e;
             }
-            List<RelationSummary> versions = metastore.listRelations().stream()
+            RelationSummary importer = listed.summary();
+            List<RelationSummary> versions = listed.catalog().get().stream()
                     .filter(relation -> relation.isUnavailable()
                             || (relation.isReadable() && Objects.equals(relation.uuid(), importer.uuid())))
                     .toList();
@@ -144,11 +153,15 @@ final class OtherRelations {
                 if (version.isUnavailable()) {
                     throw new UnreadableException(version.name(), null);
                 } else if (location != null && location.equals(importer.metadataLocation())) {
-                    MetadataFiles.findMetadata(io, location)
-                            .flatMap(metadata -> MetadataFiles.readIfValid(() -> TableFiles.list(metadata, io, true)))
+                    MetadataFiles.findMetadata(listed.io(), location)
+                            .flatMap(metadata ->
+                                    MetadataFiles.readIfValid(() -> TableFiles.list(metadata, listed.io(), true)))
                             .ifPresent(files -> files.getLevels().forEach(level -> level.forEach(consumer)));
                 } else {
-                    forEachFileOfImporter(version, consumer, remainingReloadCount - 1);
+                    forEachFileOfImporter(
+                            new ListedRelation(version, listed.catalog(), listed.io()),
+                            consumer,
+                            remainingReloadCount - 1);
                 }
             }
         }
@@ -159,12 +172,17 @@ final class OtherRelations {
         Set<String> visitedNames = new HashSet<>();
         List<String> locations =
                 List.copyOf(Maps.filterValues(foreignUuids, uuid::equals).keySet());
+        boolean isComplete = true;
         for (String location : locations.reversed()) {
             if (!visitedNames.contains(IcebergLocations.getFileName(location))) {
-                MetadataFiles.findMetadata(io, location).ifPresent(version -> {
+                Optional<TableMetadata> metadata = MetadataFiles.findMetadata(io, location);
+                Optional<TableFiles> allFiles = metadata.flatMap(
+                        version -> MetadataFiles.readIfValid(() -> TableFiles.list(version, io, false)));
+                isComplete &= allFiles.isPresent();
+                metadata.ifPresent(version -> {
                     MetadataDirectory.getHistory(version)
                             .forEach(file -> visitedNames.add(IcebergLocations.getFileName(file)));
-                    MetadataFiles.readIfValid(() -> TableFiles.list(version, io, true))
+                    allFiles.or(() -> MetadataFiles.readIfValid(() -> TableFiles.list(version, io, true)))
                             .orElseThrow(() -> new UnreadableException("the table of " + location, null))
                             .getLevels()
                             .forEach(level -> level.forEach(consumer));
@@ -172,6 +190,14 @@ final class OtherRelations {
             }
         }
         String last = locations.getLast();
+        // A version that was written after the listing may have expired the missing manifests, and kept their data
+        // files.
+        if (!isComplete
+                && MetadataDirectory.list(storage, IcebergLocations.getMetadataDirectory(table))
+                        .readUuids(locations)
+                        .containsValue(uuid)) {
+            throw new UnreadableException("the table of " + last, null);
+        }
         if (visitedNames.isEmpty()
                 && MetadataFiles.readIfValid(() -> ViewMetadataParser.read(io, last))
                         .isEmpty()
@@ -184,11 +210,11 @@ final class OtherRelations {
         return relation.isReadable() && Objects.equals(relation.uuid(), table.uuid());
     }
 
-    /** A REST catalog does not reveal the location of a table that it cannot load, and may derive it from the name. */
+    /** A REST catalog does not reveal the location of a table that it cannot load, which may be its name, with or without a unique suffix. */
     private boolean overlaps(RelationSummary relation, Set<String> directories) {
         if (relation.directories().isEmpty()) {
-            return IcebergLocations.normalize(table.location())
-                    .endsWith("/" + relation.name().name());
+            return IcebergLocations.getFileName(IcebergLocations.normalize(table.location()))
+                    .matches(Pattern.quote(relation.name().name()) + "([-_][-0-9a-f]{32,36})?");
         }
         return relation.directories().stream()
                 .anyMatch(other -> directories.stream().anyMatch(own -> realLocations.overlaps(own, other)));

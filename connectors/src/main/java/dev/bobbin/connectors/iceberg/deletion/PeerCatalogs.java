@@ -1,11 +1,10 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
-import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import java.util.List;
 
-/** The cluster's other catalogs that may list the same table or view, because another engine registered it here or there. */
+/** The cluster's other catalogs, in which another engine may have registered the same table or view, or imported its files. */
 @FunctionalInterface
 public interface PeerCatalogs {
     /** @throws dev.bobbin.core.error.BobbinException if one of the catalogs is unavailable */
-    List<RelationSummary> listRelations();
+    List<ListedRelation> listRelations();
 }

@@ -29,6 +29,11 @@ public record MetadataDirectory(FileStorage storage, Map<String, Instant> files)
         return new MetadataDirectory(storage, storage.listAllFiles(directory));
     }
 
+    /** By convention, the name of a metadata file starts with the number of its version. */
+    public static boolean isFirstVersion(String location) {
+        return IcebergLocations.getFileName(location).matches("0+-.*");
+    }
+
     public List<String> getMetadataFiles() {
         return files.keySet().stream()
                 .filter(location -> location.endsWith(".metadata.json") || location.endsWith(".metadata.json.gz"))

@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,6 +48,11 @@ public interface Metastore {
         return Optional.empty();
     }
 
+    /** Returns whether the catalog is a copy of another one, which may still use the files in {@code directories}. */
+    default boolean sharesFilesWithOriginal(Collection<String> directories) {
+        return false;
+    }
+
     /** Returns the directory of a new table. */
     String chooseLocation(String key, QualifiedName name, Schema schema);
 
@@ -88,4 +94,9 @@ public interface Metastore {
 
     /** Gives {@code name} back to a table or view that an attempt of the {@link Update.Move} of {@code key} has left elsewhere. */
     default void undoMove(String key, PointerStore.Kind kind, QualifiedName name) {}
+
+    /** Gives {@code name} back to a table or view whose move has left it and may still fail. Returns whether there was one. */
+    default boolean undoMovesFrom(QualifiedName name) {
+        return false;
+    }
 }

@@ -14,15 +14,18 @@ import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.jdbc.UncheckedSQLException;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,9 @@ public final class PointerMetastore implements Metastore {
     private static final int MAX_DIRECTORY_NAME_LENGTH = 100;
     private static final CharMatcher UNSAFE_CHARACTERS =
             CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('0', '9')).negate();
+
+    /** An invalid value, such as a location that is too long for its column, or an insufficient privilege. */
+    private static final Pattern REFUSAL_SQL_STATE = Pattern.compile("22...|42501");
 
     private final PointerStore store;
     private final FileIO files;
@@ -132,6 +138,14 @@ public final class PointerMetastore implements Metastore {
         return store.findPointer(name).filter(pointer -> pointer.kind() == kind).map(Pointer::metadataLocation);
     }
 
+    @Override
+    public boolean sharesFilesWithOriginal(Collection<String> directories) {
+        return store.findOriginalLocation()
+                .filter(original ->
+                        !directories.stream().allMatch(directory -> warehouse.isOwnDirectory(directory, original)))
+                .isPresent();
+    }
+
     /** The key makes the directory unique, so a dropped or renamed table never shares it with a later one. */
     @Override
     public String chooseLocation(String key, QualifiedName name, Schema schema) {
@@ -189,7 +203,16 @@ public final class PointerMetastore implements Metastore {
                                         move.base().metadataLocation()));
             case Update.PutView put -> writeView(key, put, newFiles);
         };
-        return _ -> store.apply(key, outcome, mutation) ? Swap.Status.APPLIED : Swap.Status.CONFLICT;
+        return _ -> {
+            try {
+                return store.apply(key, outcome, mutation) ? Swap.Status.APPLIED : Swap.Status.CONFLICT;
+            } catch (UncheckedSQLException e) {
+                if (JdbcDatabase.hasState(e, REFUSAL_SQL_STATE)) {
+                    return new Swap.Refused(e);
+                }
+                throw e;
+            }
+        };
     }
 
     private static SwapPointer writeTable(Update.PutTable put, FileIO newFiles) {

@@ -42,6 +42,11 @@ public interface PointerStore {
         return true;
     }
 
+    /** If the store is a copy of another one, returns that one's configured location, which is empty if it had none. */
+    default Optional<String> findOriginalLocation() {
+        return Optional.empty();
+    }
+
     List<String> listSchemas();
 
     List<Pointer> listPointers(String schema);

@@ -5,6 +5,7 @@ import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
@@ -13,6 +14,8 @@ import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.rest.ErrorHandler;
 import org.apache.iceberg.rest.RESTClient;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,10 @@ final class RestClientInterceptor extends AbstractInvocationHandler {
     @Override
     protected @Nullable Object handleInvocation(Object proxy, Method method, @Nullable Object[] arguments)
             throws Throwable {
+        boolean loadsMetadata = method.getName().equals("get")
+                && Arrays.stream(arguments)
+                        .anyMatch(
+                                argument -> argument == LoadTableResponse.class || argument == LoadViewResponse.class);
         for (int index = 0; index < arguments.length; index++) {
             if (arguments[index] instanceof UpdateTableRequest request && BASE.isBound()) {
                 arguments[index] = addRequirements(request, BASE.get());
@@ -47,7 +54,7 @@ final class RestClientInterceptor extends AbstractInvocationHandler {
             // The response to HEAD never has a body.
             if (arguments[index] instanceof ErrorHandler handler
                     && !method.getName().equals("head")) {
-                arguments[index] = new NotFoundFilter(handler);
+                arguments[index] = new NotFoundFilter(loadsMetadata ? new InvalidMetadataFilter(handler) : handler);
             }
         }
         try {

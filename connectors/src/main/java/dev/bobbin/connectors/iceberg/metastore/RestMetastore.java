@@ -7,9 +7,12 @@ import com.google.common.collect.Maps;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.CatalogProperties;
@@ -43,15 +46,28 @@ import org.jspecify.annotations.Nullable;
 public final class RestMetastore implements Metastore {
     private final SessionCatalog.SessionContext context = SessionCatalog.SessionContext.createEmpty();
     private final RESTSessionCatalog client;
+    private final RestLoader loader;
 
     /** @param properties with the Iceberg library's property names */
     public RestMetastore(String name, Map<String, String> properties, FileIO files) {
-        client = new RESTSessionCatalog(
+        client = connectClient(name, properties, files);
+        loader = new RestLoader(context, client, timeout -> {
+            Map<String, String> changed = new HashMap<>(properties);
+            changed.put("rest.client.socket-timeout-ms", String.valueOf(timeout.toMillis()));
+            // This is the lowest value that the library accepts.
+            changed.put("rest.client.max-retries", "1");
+            return connectClient(name, changed, files);
+        });
+    }
+
+    private static RESTSessionCatalog connectClient(String name, Map<String, String> properties, FileIO files) {
+        RESTSessionCatalog client = new RESTSessionCatalog(
                 settings -> RestClientInterceptor.wrapClient(HTTPClient.builder(settings)
                         .uri(settings.get(CatalogProperties.URI))
                         .build()),
                 (_, _) -> files);
         client.initialize(name, properties);
+        return client;
     }
 
     @Override
@@ -87,7 +103,7 @@ public final class RestMetastore implements Metastore {
     }
 
     private Optional<TableOperations> findOperations(QualifiedName name) {
-        return findObject(() -> client.loadTable(context, toIdentifier(name)))
+        return findObject(() -> loader.loadTable(toIdentifier(name)))
                 .filter(HasTableOperations.class::isInstance)
                 .map(table -> ((HasTableOperations) table).operations());
     }
@@ -99,18 +115,28 @@ public final class RestMetastore implements Metastore {
 
     @Override
     public List<RelationSummary> listRelations() {
-        return new RestRelations(client, context).listRelations();
+        return new RestRelations(client, context, loader).listRelations();
     }
 
     /** Gives {@code name} back to a table or view that a delayed request has renamed. Returns whether there was one. */
     private boolean restoreName(Kind kind, QualifiedName name) {
+        return restoreName(kind, name, TemporaryName::isAbandoned);
+    }
+
+    @Override
+    public boolean undoMovesFrom(QualifiedName name) {
+        return Arrays.stream(Kind.values()).anyMatch(kind -> restoreName(kind, name, (_, _) -> true));
+    }
+
+    /** @param isUndone receives a temporary name and the UUID of the table or view that has it */
+    private boolean restoreName(Kind kind, QualifiedName name, BiPredicate<TemporaryName, @Nullable String> isUndone) {
         Swap.Result result = send(() -> {
             for (String candidate : listNames(kind, name.schema())) {
                 TemporaryName parts = new TemporaryName(candidate);
                 QualifiedName temporary = new QualifiedName(name.schema(), candidate);
                 if (parts.hasSource(name)
                         && loadRelation(kind, temporary)
-                                .filter(relation -> parts.isAbandoned(relation.uuid()))
+                                .filter(relation -> isUndone.test(parts, relation.uuid()))
                                 .isPresent()) {
                     // Another node may be first.
                     var _ = tryRename(kind, temporary, name);
@@ -123,9 +149,7 @@ public final class RestMetastore implements Metastore {
     }
 
     private Optional<ViewMetadata> loadView(QualifiedName name) {
-        return findObject(() -> ((BaseView) client.loadView(context, toIdentifier(name)))
-                .operations()
-                .current());
+        return findObject(() -> loader.loadView(toIdentifier(name)));
     }
 
     static <T> Optional<T> findObject(Supplier<T> request) {

@@ -23,10 +23,9 @@ import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.exceptions.ServiceFailureException;
 import org.apache.iceberg.exceptions.ServiceUnavailableException;
 import org.apache.iceberg.rest.RESTSessionCatalog;
-import org.apache.iceberg.view.BaseView;
 
 /** Lists and loads all tables and views of a REST catalog, which has no request that returns them at one instant. */
-record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext context) {
+record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext context, RestLoader loader) {
     private static final int MAX_PASS_COUNT = 3;
 
     private record Entry(Kind kind, TableIdentifier identifier) {}
@@ -94,14 +93,10 @@ record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext co
             return RestMetastore.findObject(() -> entry.kind() == Kind.TABLE
                     ? RelationSummary.ofTable(
                             name,
-                            ((HasTableOperations) client.loadTable(context, identifier))
+                            ((HasTableOperations) loader.loadTable(identifier))
                                     .operations()
                                     .current())
-                    : RelationSummary.ofView(
-                            name,
-                            ((BaseView) client.loadView(context, identifier))
-                                    .operations()
-                                    .current()));
+                    : RelationSummary.ofView(name, loader.loadView(identifier)));
         } catch (ServiceUnavailableException | NotAuthorizedException e) {
             throw e;
         } catch (RuntimeException e) {

@@ -85,6 +85,11 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
         }
     }
 
+    /** Returns whether {@code directory} is below this copy's root, and the original's root is not. */
+    boolean isOwnDirectory(String directory, String originalRoot) {
+        return contains(directory) && (originalRoot.isEmpty() || !contains(originalRoot + "/" + ORIGIN_FILE));
+    }
+
     private boolean contains(String location) {
         return findRelativePath(location).isPresent()
                 || LocalStorage.findPath(location)

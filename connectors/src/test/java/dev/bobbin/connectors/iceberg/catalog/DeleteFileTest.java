@@ -128,6 +128,19 @@ class DeleteFileTest extends SharedTableFixture {
         assertThat(readIds(getTable())).containsExactlyInAnyOrder(0L, 2L, 3L, 10L, 20L);
     }
 
+    @Test
+    void expiryDoesNotRestoreADroppedPartitionColumn() throws IOException {
+        dropPartitionColumn();
+        Lakehouse lake = getLakehouse();
+        lake.execute(Lakehouse.Write.of(
+                lake.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1)));
+
+        table.refresh();
+        assertThat(table.snapshots()).hasSize(1);
+        assertThat(Scans.describeColumns(getTable())).isEqualTo("id integer");
+        assertThat(readIds(getTable())).containsExactlyInAnyOrder(0L, 2L, 3L, 10L);
+    }
+
     /** Leaves the IDs 0, 2, 3 and 10. Every later append merges manifests. */
     private void dropPartitionColumn() throws IOException {
         table.updateSpec().addField("Name").commit();

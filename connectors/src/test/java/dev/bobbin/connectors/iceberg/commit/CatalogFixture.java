@@ -96,12 +96,15 @@ abstract class CatalogFixture {
 
     void useCatalogAsOtherEngine(Consumer<JdbcCatalog> change) {
         assumeTrue(!type.equals("iceberg"), "Other engines cannot attach a directory catalog");
-        try (JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, false)) {
-            other.initialize(
-                    server == null ? "lake" : "backend",
-                    Map.of("uri", "jdbc:sqlite:" + root.resolve("catalog.db"), "warehouse", warehouse.toString()));
+        try (JdbcCatalog other = openAsOtherEngine(server == null ? "lake" : "backend", root.resolve("catalog.db"))) {
             change.accept(other);
         }
+    }
+
+    JdbcCatalog openAsOtherEngine(String name, Path database) {
+        JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, false);
+        other.initialize(name, Map.of("uri", "jdbc:sqlite:" + database, "warehouse", warehouse.toString()));
+        return other;
     }
 
     TableMetadata getMetadata(String table) {

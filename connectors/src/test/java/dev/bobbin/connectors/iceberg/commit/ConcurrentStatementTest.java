@@ -3,19 +3,18 @@ package dev.bobbin.connectors.iceberg.commit;
 import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,20 +63,38 @@ class ConcurrentStatementTest extends CatalogFixture {
 
     @Test
     void rejectedDropOfASchemaNamesTheDroppedTables() {
-        assertThat(dropSchemaAfterACreation()).hasMessageEndingWith("has dropped 1 of its tables and views: s.t");
+        assertThat(dropSchemaDuringACreation()).hasMessageEndingWith("has dropped 1 of its tables and views: s.t");
+    }
+
+    @Test
+    void dropOfASchemaKeepsItsTablesAfterACreationBeforeItsCommit() {
+        Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
+        second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+
+        assertRejected(() -> first.execute(drop), StandardErrorCode.SCHEMA_NOT_EMPTY);
+        assertRows("t", 0, 4);
     }
 
     @Test
     @ExpectedFailure("drop-schema-cascade-not-atomic")
-    void rejectedDropOfASchemaKeepsItsTables() {
-        var _ = dropSchemaAfterACreation();
+    void dropOfASchemaKeepsItsTablesAfterACreationDuringItsCommit() {
+        var _ = dropSchemaDuringACreation();
 
         assertThat(first.catalog().listTables("s")).contains("t");
     }
 
+    @Test
+    void cleanUpDeletesTheFilesOfAnIgnoredCreation() throws IOException {
+        Write loser = first.prepareCreate("u", DEFINITION, SaveMode.IGNORE, createRows(0, 1));
+        second.execute(second.prepareCreate("u", DEFINITION, SaveMode.IGNORE, createRows(1, 3)));
+        first.execute(loser);
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(6);
+        assertRows("u", 1, 3);
+    }
+
     /** The first attempt stops at its fence for good, as after a kill, and the next leader commits and cleans up. */
     @Test
-    @ExpectedFailure("metadata-of-killed-commit-stays")
     void cleanUpDeletesTheManifestListOfAKilledAttempt() {
         Write insert = first.prepareInsert("t", createRows(4, 5));
         List<Path> manifestLists = new ArrayList<>();
@@ -94,11 +111,16 @@ class ConcurrentStatementTest extends CatalogFixture {
         assertThat(manifestLists)
                 .filteredOn(path -> path.getFileName().toString().startsWith("snap-"))
                 .hasSize(2);
+        assertThat(manifestLists).as("a list and a manifest for each snapshot").hasSize(4);
+        assertRows("t", 0, 5);
     }
 
-    private Throwable dropSchemaAfterACreation() {
+    private Throwable dropSchemaDuringACreation() {
         Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
-        second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
-        return Objects.requireNonNull(catchThrowable(() -> first.execute(drop)));
+        CommitResult result = first.commit(
+                drop,
+                pauseOnce(
+                        () -> second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)))));
+        return ((CommitResult.Rejected) result).cause();
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.TestPredicates;
 import dev.bobbin.connectors.iceberg.Lakehouse;
@@ -16,7 +17,9 @@ import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
 import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.NamedTable;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitResult;
@@ -37,12 +40,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.eclipse.jetty.http.HttpStatus;
@@ -118,10 +125,7 @@ class FileOwnershipTest extends CatalogFixture {
         createImporter();
         String location = getMetadata("t").metadataFileLocation();
         first.commit(first.prepareDrop("t"), LEADER);
-        Metastore current = new PointerMetastore(
-                new JdbcPointerStore("lake", "jdbc:sqlite:" + root.resolve("catalog.db"), Map.of()),
-                new StorageFileIo(new LocalStorage()),
-                new Warehouse("location", warehouse.toString(), false));
+        Metastore current = openJdbcMetastore();
         PeerCatalogs maintenanceAfterListing = () -> {
             second.execute(second.prepareInsert("copy", createRows(4, 5)));
             second.execute(prepareFullExpiry("copy"));
@@ -153,6 +157,47 @@ class FileOwnershipTest extends CatalogFixture {
         first.catalog().cleanUp(drop.handle(), List.of(), true);
 
         assertRows("copy", 0, 4);
+    }
+
+    @Test
+    void orphanRemovalKeepsAnUnlistedTableThatExpiresSnapshotsAfterTheListing() throws IOException {
+        assumeTrue(type.equals("iceberg-jdbc"), "The guard is the same for all types");
+        TableMetadata table = getMetadata("t");
+        Path data = Files.createFile(Path.of(table.location(), "data", "unlisted.parquet"));
+        try (JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, true)) {
+            other.initialize(
+                    "other",
+                    Map.of("uri", "jdbc:sqlite:" + root.resolve("other.db"), "warehouse", warehouse.toString()));
+            Table unlisted = other.buildTable(COPY, table.schema())
+                    .withLocation(table.location())
+                    .create();
+            unlisted.newAppend()
+                    .appendFile(DataFiles.builder(unlisted.spec())
+                            .withPath(data.toString())
+                            .withFileSizeInBytes(1)
+                            .withRecordCount(1)
+                            .build())
+                    .commit();
+            PeerCatalogs maintenanceAfterListing = () -> {
+                unlisted.newAppend().commit();
+                unlisted.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+                return List.of();
+            };
+
+            assertThat(new DeletionGuard(openJdbcMetastore(), new LocalStorage(), maintenanceAfterListing)
+                            .deleteOrphanFiles(
+                                    new NamedTable(new QualifiedName("s", "t"), table), Set.of(data.toString())))
+                    .hasSize(1);
+        }
+        assertThat(data).exists();
+    }
+
+    private Metastore openJdbcMetastore() {
+        return new PointerMetastore(
+                new JdbcPointerStore(
+                        "lake", "jdbc:sqlite:" + root.resolve("catalog.db"), Map.of(), warehouse.toString()),
+                new StorageFileIo(new LocalStorage()),
+                new Warehouse("location", warehouse.toString(), false));
     }
 
     private void createImporter() {
@@ -245,6 +290,37 @@ class FileOwnershipTest extends CatalogFixture {
         first.execute(expiry);
 
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void aDamagedManifestEndsMaintenanceWithItsOwnOutcome() throws IOException {
+        Path manifest = Lakehouse.listFiles(warehouse, "-m0.avro").getFirst();
+        first.execute(first.prepareCreate("t", DEFINITION, SaveMode.REPLACE, createRows(4, 5)));
+        Files.write(manifest, new byte[(int) Files.size(manifest)]);
+        assertRejected(
+                () -> first.execute(
+                        Write.of(first.catalog().beginRemoveOrphanFiles(createKey(), "s", "t", Duration.ZERO))),
+                ConnectorErrorCode.FILE_CORRUPT);
+
+        assertThat(expireSnapshots("t")).singleElement().asString().contains("The snapshots are expired");
+
+        assertThat(removeOldOrphans("t")).isEmpty();
+        assertThat(expireSnapshots("t")).isEmpty();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(1);
+    }
+
+    @Test
+    void dropDeletesTheFilesThatAFailedAttemptOfTheCreationRefersTo() throws IOException {
+        TableMetadata table = getMetadata("t");
+        Files.writeString(
+                Path.of(table.location(), "metadata", "00000-a.metadata.json"),
+                TableMetadataParser.toJson(table)
+                        .replace(table.uuid(), UUID.randomUUID().toString()));
+
+        first.execute(first.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse.resolve("s"), ""))
+                .allMatch(file -> CommitMarkers.isMarker(file.toString()));
     }
 
     @Test

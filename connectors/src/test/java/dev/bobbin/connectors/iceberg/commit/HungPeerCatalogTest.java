@@ -7,7 +7,6 @@ import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.expression.Expression;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,7 +25,6 @@ class HungPeerCatalogTest extends CatalogFixture {
     }
 
     @Test
-    @ExpectedFailure("hung-peer-catalog-blocks-drops")
     void anExpiryDoesNotWaitForAnUnrelatedCatalog() throws IOException {
         try (ExecutorService client = Executors.newSingleThreadExecutor();
                 ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -41,7 +39,8 @@ class HungPeerCatalogTest extends CatalogFixture {
             lake.execute(lake.prepareDelete("t", Expression.TRUE));
 
             Future<CommitResult> expiry = client.submit(() -> lake.commit(prepareFullExpiry("t"), Lakehouse.LEADER));
-            assertThat(expiry).succeedsWithin(Duration.ofSeconds(5));
+            // One request to the peer takes 30 s to time out.
+            assertThat(expiry).succeedsWithin(Duration.ofSeconds(15)).asString().contains("Catalog peer failed");
         }
     }
 }

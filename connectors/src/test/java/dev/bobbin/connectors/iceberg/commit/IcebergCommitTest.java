@@ -210,9 +210,6 @@ class IcebergCommitTest extends CatalogFixture {
         Write deletion = first.prepareDelete(
                 "t", compare(Operators.LESS_THAN, 2, TIMESTAMP, Value.of(START_MICROS + MICROS_PER_DAY)));
         server.failNextResponse(status);
-        if (status != 409) {
-            assertThatThrownBy(() -> first.commit(deletion, LEADER)).hasMessageContaining("failed to commit");
-        }
         assertThat(first.execute(deletion)).isEqualTo(2);
         assertRows("t", 2, 4);
     }

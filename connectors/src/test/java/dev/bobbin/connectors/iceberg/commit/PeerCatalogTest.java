@@ -6,23 +6,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
-import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.connectors.registry.Catalogs;
-import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.eclipse.jetty.http.HttpStatus;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table is also registered in a second catalog of the cluster. */
@@ -41,8 +45,7 @@ class PeerCatalogTest extends CatalogFixture {
         String uri = "jdbc:sqlite:" + root.resolve("peer.db");
         connectCatalogs(uri);
         peer.createSchema("s");
-        try (JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, false)) {
-            other.initialize("peer", Map.of("uri", uri, "warehouse", warehouse.toString()));
+        try (JdbcCatalog other = openPeerAsOtherEngine()) {
             other.registerTable(TableIdentifier.of("s", "t"), getMetadata("t").metadataFileLocation());
         }
     }
@@ -84,7 +87,6 @@ class PeerCatalogTest extends CatalogFixture {
     }
 
     @Test
-    @ExpectedFailure("unrelated-catalog-outage-keeps-erased-rows")
     void anExpiryAfterThePeersOutageDeletesTheKeptFiles() throws IOException {
         connectCatalogs("jdbc:sqlite:" + root.resolve("missing/peer.db"));
         var _ = expireAllRows();
@@ -95,6 +97,98 @@ class PeerCatalogTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"clean-up", "later expiry", "drop"})
+    void aLaterStepDeletesTheFilesThatAnExpiryHasKept(String step) throws IOException {
+        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/peer.db"));
+        original.execute(original.prepareDelete("t", Expression.TRUE));
+        Write expiry = prepareFullExpiry("t");
+        original.commit(expiry, LEADER);
+        assertThat(expireAllRows())
+                .as("the warnings of a repetition")
+                .singleElement()
+                .asString()
+                .contains("Catalog peer failed");
+        original.execute(original.prepareInsert("t", createRows(4, 5)));
+        assertThat(expireAllRows()).hasSize(1);
+        connectCatalogs("jdbc:sqlite:" + root.resolve("empty.db"));
+        peer.createSchema("s");
+
+        switch (step) {
+            case "clean-up" -> original.catalog().cleanUp(expiry.handle(), List.of(), true);
+            case "drop" -> original.execute(original.prepareDrop("t"));
+            default -> {
+                for (int id = 5; id < 7; id++) {
+                    original.execute(original.prepareInsert("t", createRows(id, id + 1)));
+                    assertThat(expireAllRows()).isEmpty();
+                }
+                assertThat(getMetadata("t").properties().keySet())
+                        .filteredOn(name -> name.startsWith("bobbin.expiry."))
+                        .hasSize(1);
+            }
+        }
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void dropKeepsTheFilesThatATableOfThePeerHasImported() {
+        try (JdbcCatalog other = openPeerAsOtherEngine()) {
+            TableIdentifier name = TableIdentifier.of("s", "t");
+            org.apache.iceberg.Table source = other.loadTable(name);
+            AppendFiles append = other.createTable(
+                            TableIdentifier.of("s", "importer"),
+                            source.schema(),
+                            source.spec(),
+                            Map.of(TableProperties.GC_ENABLED, "false"))
+                    .newAppend();
+            source.newScan().planFiles().forEach(task -> append.appendFile(task.file()));
+            append.commit();
+            other.dropTable(name, false);
+        }
+        Path metadataFile = Path.of(getMetadata("t").metadataFileLocation());
+
+        original.execute(original.prepareDrop("t"));
+
+        assertThat(peer.readRows("importer")).containsExactlyInAnyOrderElementsOf(createRows(0, 4));
+        assertThat(metadataFile).doesNotExist();
+    }
+
+    @Test
+    void expiryKeepsTheFilesOfARegistrationThatThePeerRefusesToLoad() throws Exception {
+        Path database = root.resolve("rest-peer.db");
+        try (RestCatalogServer restPeer = new RestCatalogServer(database, warehouse);
+                JdbcCatalog backend = openAsOtherEngine("backend", database)) {
+            backend.registerTable(TableIdentifier.of("s", "t"), getMetadata("t").metadataFileLocation());
+            connectCatalogs(Map.of(
+                    "type",
+                    "iceberg-rest",
+                    "uri",
+                    restPeer.getUri().toString(),
+                    "rest.token",
+                    RestCatalogServer.TOKEN));
+            assertThat(peer.catalog().listTables("s")).containsExactly("t");
+            restPeer.interceptReads(path -> path.endsWith("/tables/t") ? HttpStatus.FORBIDDEN_403 : 0);
+
+            assertThat(expireAllRows()).singleElement().asString().contains("s.t may use them");
+
+            restPeer.interceptReads(_ -> 0);
+            assertThat(peer.readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(0, 4));
+        }
+    }
+
+    @Test
+    @ExpectedFailure("registration-in-invisible-catalog")
+    void dropKeepsARegistrationInACatalogThatTheClusterLacks() throws IOException {
+        first.execute(first.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    private JdbcCatalog openPeerAsOtherEngine() {
+        return openAsOtherEngine("peer", root.resolve("peer.db"));
+    }
+
     /** Returns the warnings. */
     private List<String> expireAllRows() {
         original.execute(original.prepareDelete("t", Expression.TRUE));
@@ -102,8 +196,12 @@ class PeerCatalogTest extends CatalogFixture {
     }
 
     private void connectCatalogs(String peerUri) {
-        Map<String, String> keys =
-                new HashMap<>(Map.of("catalog.peer.type", "iceberg-jdbc", "catalog.peer.uri", peerUri));
+        connectCatalogs(Map.of("type", "iceberg-jdbc", "uri", peerUri));
+    }
+
+    private void connectCatalogs(Map<String, String> peerProperties) {
+        Map<String, String> keys = new HashMap<>();
+        peerProperties.forEach((key, value) -> keys.put("catalog.peer." + key, value));
         properties.forEach((key, value) -> keys.put("catalog.lake." + key, value));
         Catalogs catalogs = CatalogLoader.load(Configuration.of(keys));
         original = new Lakehouse(catalogs.getWritableCatalog("lake"));

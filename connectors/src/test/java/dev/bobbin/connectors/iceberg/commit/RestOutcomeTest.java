@@ -12,6 +12,7 @@ import dev.bobbin.connectors.TableVersion;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.write.ClientKey;
+import dev.bobbin.connectors.write.CommitFence;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.connectors.write.TableAlteration;
@@ -25,6 +26,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.eclipse.jetty.http.HttpStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -282,6 +284,38 @@ class RestOutcomeTest extends CatalogFixture {
         assertThat(getMetadata("t").refs()).doesNotContainKey("tag");
     }
 
+    @Test
+    void anAppliedInsertIsNotRejectedAfterADrop() {
+        Write insert = first.prepareInsert("t", createRows(4, 5));
+        server.repeatNextChange(() -> second.execute(second.prepareDrop("t")));
+
+        assertThatThrownBy(() -> first.execute(insert)).hasMessageContaining(UNKNOWN_MESSAGE);
+        assertThatThrownBy(() -> second.execute(insert)).hasMessageContaining(UNKNOWN_MESSAGE);
+    }
+
+    /** While the table has its temporary name, other statements ask for both the old and the new name. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCreationDoesNotTakeTheNameOfAnUnfinishedRename(boolean takesNewName) {
+        Write rename = first.prepareRename("t", "u");
+        CommitFence concurrentStatements = pauseOnce(() -> {
+            if (takesNewName) {
+                second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, List.of()));
+            }
+            second.execute(second.prepareCreate("t", DEFINITION, SaveMode.IGNORE, createRows(8, 9)));
+        });
+        CommitResult result = first.commit(rename, () -> {
+            if (!second.catalog().listTables("s").contains("t")) {
+                concurrentStatements.checkLeadership();
+            }
+        });
+        first.catalog().cleanUp(rename.handle(), List.of(), !takesNewName);
+
+        assertThat(result).isInstanceOf(takesNewName ? CommitResult.Rejected.class : CommitResult.Committed.class);
+        assertThat(first.catalog().listTables("s")).isEqualTo(takesNewName ? List.of("t", "u") : List.of("u"));
+        assertRows(takesNewName ? "t" : "u", 0, 4);
+    }
+
     private List<List<Value>> readReference(String name) {
         return Scans.readRows(
                 second.catalog(),
@@ -301,8 +335,13 @@ class RestOutcomeTest extends CatalogFixture {
     }
 
     private void loseResponse(Write write) {
-        assertThatThrownBy(() -> first.commit(write, () -> server.failNextResponse(504)))
+        assertThatThrownBy(() -> first.commit(write, () -> {
+                    server.failNextResponse(504);
+                    // The look-up that follows the request fails too. The library does not retry this status.
+                    server.delayNextChange(() -> server.interceptReads(_ -> HttpStatus.INSUFFICIENT_STORAGE_507));
+                }))
                 .hasMessageContaining("failed to commit");
+        server.interceptReads(_ -> 0);
     }
 
     private void holdRequest(Write write) {

@@ -30,7 +30,7 @@ class JdbcPointerStoreTest {
     @BeforeEach
     void createTable(@TempDir Path directory) {
         uri = "jdbc:sqlite:" + directory.resolve("catalog.db");
-        store = new JdbcPointerStore("lake", uri, Map.of());
+        store = new JdbcPointerStore("lake", uri, Map.of(), null);
         assertThat(store.apply("schema", OUTCOME, new AddSchema("s"))).isTrue();
         assertThat(store.apply("table", OUTCOME, new SwapPointer(null, TABLE))).isTrue();
     }

@@ -1,0 +1,20 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.iceberg.io.FileIO;
+
+/**
+ * A table or view of any of the cluster's catalogs.
+ *
+ * @param catalog lists that catalog again
+ * @param io reads files with that catalog's settings
+ */
+public record ListedRelation(RelationSummary summary, Supplier<List<RelationSummary>> catalog, FileIO io) {
+    public static List<ListedRelation> listAll(Supplier<List<RelationSummary>> catalog, FileIO io) {
+        return catalog.get().stream()
+                .map(summary -> new ListedRelation(summary, catalog, io))
+                .toList();
+    }
+}

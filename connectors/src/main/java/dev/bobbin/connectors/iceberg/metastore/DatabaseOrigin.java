@@ -1,0 +1,48 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import com.google.common.primitives.Booleans;
+import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.storage.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Identifies the database of a JDBC catalog. The catalog stores it in its own rows, so a copy of them finds that it is elsewhere.
+ *
+ * @param databaseId PostgreSQL's identifiers of the server, the database and the catalog's table, or the path of a SQLite file; empty in a backup
+ * @param address how the database is reached; empty in a backup
+ * @param location the catalog's configured location; empty if it has none
+ */
+record DatabaseOrigin(String databaseId, String address, String location) {
+    static final String TABLE = "bobbin_origins";
+    static final String COLUMNS = "database_id, address, location";
+    static final String TABLE_DEFINITION = "CREATE TABLE IF NOT EXISTS " + TABLE
+            + " (catalog_name VARCHAR(255) PRIMARY KEY, database_id TEXT NOT NULL, address TEXT NOT NULL, location TEXT NOT NULL)";
+
+    /**
+     * Returns whether {@code current} is this catalog and no copy. Ordinary operation changes one component at a time: an upgrade or
+     * a restore of the database its ID, a failover its address, and the operator the location. A backup fits any database.
+     */
+    boolean matches(DatabaseOrigin current) {
+        boolean hasSameLocation = isSame(location, current.location);
+        return databaseId.isEmpty()
+                ? hasSameLocation
+                : Booleans.countTrue(
+                                isSame(databaseId, current.databaseId),
+                                isSame(address, current.address),
+                                hasSameLocation)
+                        >= 2;
+    }
+
+    private static boolean isSame(String first, String second) {
+        Path firstPath = LocalStorage.findPath(first).filter(Files::exists).orElse(null);
+        Path secondPath = LocalStorage.findPath(second).filter(Files::exists).orElse(null);
+        try {
+            return first.equals(second)
+                    || (firstPath != null && secondPath != null && Files.isSameFile(firstPath, secondPath));
+        } catch (IOException e) {
+            throw FileStorage.createError("read", first, e);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.apache.iceberg.jdbc.UncheckedSQLException;
+
+/** Stores the {@link DatabaseOrigin} of one JDBC catalog, and compares it with the present one. */
+final class JdbcOrigins {
+    /** Insufficient privilege, undefined function, unsupported feature. */
+    private static final Pattern UNAVAILABLE_FEATURE_STATE = Pattern.compile("42501|42883|0A000");
+
+    private final JdbcDatabase database;
+    private final String catalog;
+    private final String uri;
+    private final String location;
+    private volatile boolean isRecorded;
+
+    JdbcOrigins(JdbcDatabase database, String catalog, String uri, String location) {
+        this.database = database;
+        this.catalog = catalog;
+        this.uri = uri;
+        this.location = location;
+    }
+
+    /** The first write stores the origin, so that a reader needs no right to change the database. */
+    void recordOrigin() {
+        if (!isRecorded) {
+            isRecorded = callIfPermitted(this::storeOrigin).orElse(true);
+        }
+    }
+
+    /** The backup of a copy remains a copy. */
+    DatabaseOrigin getOriginOfBackup() {
+        return findOriginal().orElse(new DatabaseOrigin("", "", location));
+    }
+
+    /** Returns the origin of the database of which this one is a copy. */
+    Optional<DatabaseOrigin> findOriginal() {
+        return callIfPermitted(this::findStoredOrigin)
+                .flatMap(stored -> stored)
+                .filter(stored -> !stored.matches(readCurrentOrigin()));
+    }
+
+    private Optional<DatabaseOrigin> findStoredOrigin() {
+        if (!database.hasColumn(DatabaseOrigin.TABLE, "location")) {
+            return Optional.empty();
+        }
+        return database
+                .queryRows(
+                        "SELECT %s FROM %s WHERE catalog_name = ?"
+                                .formatted(DatabaseOrigin.COLUMNS, DatabaseOrigin.TABLE),
+                        catalog)
+                .stream()
+                .map(row -> new DatabaseOrigin(row.get(0), row.get(1), row.get(2)))
+                .findFirst();
+    }
+
+    private DatabaseOrigin readCurrentOrigin() {
+        if (!database.isPostgres()) {
+            String file = database.queryValue("SELECT file FROM pragma_database_list WHERE name = 'main'");
+            return new DatabaseOrigin(file, file, location);
+        }
+        return new DatabaseOrigin(
+                callIfPermitted(() -> database.queryValue("SELECT system_identifier FROM pg_control_system()"))
+                                .orElse("")
+                        + "/"
+                        + database.queryValue(
+                                "SELECT oid || '/' || 'iceberg_tables'::regclass::oid FROM pg_database WHERE datname = current_database()"),
+                // The parameters may have a password.
+                uri.replaceFirst("\\?.*", "") + "/" + database.queryValue("SELECT current_schema()"),
+                location);
+    }
+
+    /** Returns false in a copy, which keeps the original's row until an operator deletes it. */
+    private boolean storeOrigin() {
+        DatabaseOrigin current = readCurrentOrigin();
+        DatabaseOrigin stored = findStoredOrigin().orElse(null);
+        if (stored != null && (stored.equals(current) || !stored.matches(current))) {
+            return stored.equals(current);
+        }
+        if (!database.hasColumn(DatabaseOrigin.TABLE, "location")) {
+            var _ = database.runAction(
+                    connection -> JdbcDatabase.executeUpdate(connection, DatabaseOrigin.TABLE_DEFINITION));
+        }
+        String sql =
+                "INSERT INTO %1$s (catalog_name, %2$s) VALUES (?, ?, ?, ?) ON CONFLICT (catalog_name) DO UPDATE SET (%2$s) = (excluded.database_id, excluded.address, excluded.location)"
+                        .formatted(DatabaseOrigin.TABLE, DatabaseOrigin.COLUMNS);
+        return database.runTransaction(connection -> JdbcDatabase.executeUpdate(
+                connection, sql, catalog, current.databaseId(), current.address(), location));
+    }
+
+    /** A database user may have rights only to the tables that an earlier release used. */
+    private static <T> Optional<T> callIfPermitted(Supplier<T> request) {
+        try {
+            return Optional.of(request.get());
+        } catch (UncheckedSQLException e) {
+            if (JdbcDatabase.hasState(e, UNAVAILABLE_FEATURE_STATE)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.write.SaveMode;
+import dev.bobbin.plan.expression.Expression;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The database of a JDBC catalog is copied without the files of its tables. */
+class CopiedDatabaseTest extends CatalogFixture {
+    CopiedDatabaseTest() {
+        super("iceberg-jdbc");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"warehouse", "other", "."})
+    void aCopyKeepsTheOriginalsFiles(String location) throws IOException {
+        first.execute(prepareView("v", "TABLE t", SaveMode.FAIL));
+        Lakehouse copy = connectToCopy(location);
+
+        copy.execute(copy.prepareDelete("t", Expression.TRUE));
+        Write expiry =
+                Write.of(copy.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1));
+        assertThat(copy.commit(expiry, Lakehouse.LEADER)).asString().contains("database is a copy");
+        copy.execute(expiry);
+        copy.execute(copy.prepareDrop("t"));
+        copy.execute(Write.of(copy.catalog().beginDropView(Lakehouse.createKey(), "s", "v")));
+
+        assertRows("t", 0, 4);
+        assertThat(second.catalog().findView("s", "v")).isPresent();
+    }
+
+    @Test
+    void aCopyDeletesTheFilesInItsOwnLocation() throws IOException {
+        Lakehouse copy = connectToCopy("other");
+        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+
+        copy.execute(copy.prepareDrop("u"));
+        copy.execute(copy.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
+        assertRows("t", 0, 4);
+    }
+
+    @Test
+    void aCopyWithoutTheOriginalsRowDeletesFiles() throws Exception {
+        Lakehouse copy = connectToCopy("warehouse");
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + root.resolve("copy.db"));
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("DELETE FROM bobbin_origins");
+        }
+
+        copy.execute(copy.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+    }
+
+    @Test
+    void theOriginalWithANewLocationDeletesFiles() throws IOException {
+        Lakehouse original = connect(root.resolve("catalog.db"), "other");
+
+        original.execute(original.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+    }
+
+    private Lakehouse connectToCopy(String location) throws IOException {
+        return connect(Files.copy(root.resolve("catalog.db"), root.resolve("copy.db")), location);
+    }
+
+    private Lakehouse connect(Path database, String location) throws IOException {
+        return Lakehouse.connect(Map.of(
+                "type",
+                type,
+                "uri",
+                "jdbc:sqlite:" + database,
+                "location",
+                Files.createDirectories(root.resolve(location)).toString()));
+    }
+}
