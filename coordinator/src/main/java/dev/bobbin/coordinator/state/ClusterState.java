@@ -5,6 +5,7 @@ import dev.bobbin.coordinator.state.LogRecord.Barrier;
 import dev.bobbin.coordinator.state.LogRecord.ChangeCleanedUp;
 import dev.bobbin.coordinator.state.LogRecord.ChangePrepared;
 import dev.bobbin.coordinator.state.LogRecord.Chunk;
+import dev.bobbin.coordinator.state.LogRecord.ClientIdle;
 import dev.bobbin.coordinator.state.LogRecord.ClockStepped;
 import dev.bobbin.coordinator.state.LogRecord.ClusterDrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.CommitFailed;
@@ -296,6 +297,8 @@ public final class ClusterState {
                                         registered,
                                         epochMillis - Objects.requireNonNullElse(registered.gatewayWaitMillis(), 0L))));
             case QueryStarted(QueryId queryId) -> findQuery(queryId).ifPresent(query -> query.start(epochMillis));
+            case ClientIdle idle ->
+                findQuery(idle.queryId()).ifPresent(query -> query.setClientIdleMillis(idle.idleMillis()));
             case StepPlanned step ->
                 findQuery(step.queryId()).ifPresent(query -> query.addStep(step, epochMillis, effects));
             case QueryFinished finished ->

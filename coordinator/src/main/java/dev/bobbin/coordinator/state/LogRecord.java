@@ -89,6 +89,9 @@ public sealed interface LogRecord {
 
     record QueryStarted(QueryId queryId) implements QueryRecord {}
 
+    /** Sets the part of {@code query.client-timeout} that has passed for the next leader. */
+    record ClientIdle(QueryId queryId, long idleMillis) implements QueryRecord {}
+
     /**
      * The next stages of a query. It applies only if it is the query's next step and was planned from the present winners.
      *

@@ -54,6 +54,7 @@ public final class Query {
             long admittedEpochMillis,
             long stepsSinceCreationMillis,
             long stepsSinceAdmissionMillis,
+            long clientIdleMillis,
             @Nullable Admission admission,
             Step step,
             List<StageState.Snapshot> stages,
@@ -73,6 +74,7 @@ public final class Query {
     private long admittedEpochMillis;
     private long stepsSinceCreationMillis;
     private long stepsSinceAdmissionMillis;
+    private long clientIdleMillis;
     private @Nullable Admission admission;
     private Step step;
     private @Nullable Change change;
@@ -86,6 +88,7 @@ public final class Query {
         this(new Snapshot(
                 registration,
                 epochMillis,
+                0,
                 0,
                 0,
                 0,
@@ -108,6 +111,7 @@ public final class Query {
         admittedEpochMillis = snapshot.admittedEpochMillis();
         stepsSinceCreationMillis = snapshot.stepsSinceCreationMillis();
         stepsSinceAdmissionMillis = snapshot.stepsSinceAdmissionMillis();
+        clientIdleMillis = snapshot.clientIdleMillis();
         admission = snapshot.admission();
         step = snapshot.step();
         change = snapshot.change();
@@ -172,6 +176,15 @@ public final class Query {
     /** Returns the time since the admission, without the steps of the clock, or 0. */
     public long getRunMillis(long epochMillis) {
         return admission == null ? 0 : epochMillis - admittedEpochMillis - stepsSinceAdmissionMillis;
+    }
+
+    /** Returns a lower bound of the time for which leaders have had no request from the client. */
+    public long getClientIdleMillis() {
+        return clientIdleMillis;
+    }
+
+    void setClientIdleMillis(long idleMillis) {
+        clientIdleMillis = idleMillis;
     }
 
     public @Nullable Admission getAdmission() {
@@ -565,6 +578,7 @@ public final class Query {
                 admittedEpochMillis,
                 stepsSinceCreationMillis,
                 stepsSinceAdmissionMillis,
+                clientIdleMillis,
                 admission,
                 step,
                 stages.stream().map(StageState::createSnapshot).toList(),

@@ -9,8 +9,8 @@ import java.util.Map;
 
 /** The shape of a simulated cluster. The defaults have no random faults. */
 final class ClusterOptions {
-    /** Coordinator configuration. Scenarios fill the spool with their last stage, so results have no quota unless a test removes this key. */
-    final Map<String, String> properties = new HashMap<>(Map.of("query.max-result-fraction", "1"));
+    /** Coordinator configuration. */
+    final Map<String, String> properties = new HashMap<>();
 
     /** By query, the bytes that a refused write reports as written. The simulated disks hold only whole objects. */
     final Map<QueryId, Long> refusedWriteBytes = new HashMap<>();
@@ -51,5 +51,11 @@ final class ClusterOptions {
     void setResourceGroups(Path directory, String json) throws IOException {
         Path file = Files.writeString(directory.resolve("groups.json"), json.replace('\'', '"'));
         properties.put("query.resource-groups-file", file.toString());
+    }
+
+    /** For the scenarios that fill the spool with a result. */
+    ClusterOptions disableResultQuota() {
+        properties.put("query.max-result-fraction", "1");
+        return this;
     }
 }

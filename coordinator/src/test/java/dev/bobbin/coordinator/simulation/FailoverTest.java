@@ -209,4 +209,36 @@ class FailoverTest {
         assertThat(client.failure).isNull();
         assertThat(client.status.statistics().recomputedTaskCount()).isZero();
     }
+
+    @Test
+    void queryWithoutAClientEndsDespiteFailovers() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS));
+        cluster.events.runUntil("the registration", 60_000, () -> client.queryId != null);
+        client.stopped = true;
+        for (int failoverCount = 0; failoverCount < 10; failoverCount++) {
+            cluster.events.runFor(240_000);
+            cluster.log.handOver(cluster.log.getLeader(), cluster.coordinators.get(failoverCount % 3));
+        }
+        assertThat(cluster.checker.state.findQuery(client.queryId).filter(query -> !query.hasEnded()))
+                .as("the live query after 40 minutes without a request")
+                .isEmpty();
+    }
+
+    @Test
+    void clientThatAsksJustWithinItsTimeoutSurvivesFailovers() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS));
+        cluster.events.runFor(2000);
+        client.stopped = true;
+        for (int failoverCount = 0; failoverCount < 10; failoverCount++) {
+            cluster.events.runFor(1000);
+            cluster.log.handOver(cluster.log.getLeader(), cluster.coordinators.get(failoverCount % 3));
+            cluster.events.runFor(290_000);
+            cluster.getLeaderRequests().touch(client.queryId);
+        }
+
+        assertThat(cluster.checker.state.findQuery(client.queryId).filter(query -> !query.hasEnded()))
+                .isPresent();
+    }
 }

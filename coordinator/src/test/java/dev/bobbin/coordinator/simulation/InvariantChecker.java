@@ -50,6 +50,7 @@ final class InvariantChecker {
     private final Map<Generation, AttemptId> winners = new HashMap<>();
     private final Map<TaskId, Long> savedChecksums = new HashMap<>();
     private final Map<QueryId, Outcome> outcomes = new HashMap<>();
+    private final Map<QueryId, List<AttemptSummary>> exhaustedAttempts = new HashMap<>();
     private final Set<QueryId> registeredIds = new HashSet<>();
     private final Set<ReplicaKey> syncedReplicas = new HashSet<>();
     private final Set<ReplicaKey> deletedReplicas = new HashSet<>();
@@ -214,7 +215,20 @@ final class InvariantChecker {
                 () -> objectId + " on " + replica.nodeId());
     }
 
+    /** Returns the failed attempts of the first task of the query that has used up its budget, or none. */
+    List<AttemptSummary> getExhaustedAttempts(QueryId queryId) {
+        return exhaustedAttempts.getOrDefault(queryId, List.of());
+    }
+
     private void checkBudget(AttemptId attemptId) {
+        List<AttemptSummary> failedAttempts = state.findTask(attemptId.taskId()).stream()
+                .flatMap(task -> task.attempts().stream())
+                .filter(attempt -> attempt.state() == AttemptState.FAILED
+                        && attempt.attemptId().generation() == attemptId.generation())
+                .toList();
+        if (failedAttempts.size() >= Task.MAX_FAILED_ATTEMPTS) {
+            exhaustedAttempts.putIfAbsent(attemptId.taskId().queryId(), failedAttempts);
+        }
         state.findTask(attemptId.taskId())
                 .ifPresent(task -> check(
                         task.getFailedAttempts().size() < Task.MAX_FAILED_ATTEMPTS

@@ -2,14 +2,10 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.coordinator.api.QueryState;
 import dev.bobbin.coordinator.state.Resumption;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.testing.ExpectedFailure;
-import java.io.IOException;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The known issues of the scheduler. All times are simulated. */
 class KnownOutagesTest {
@@ -70,39 +66,6 @@ class KnownOutagesTest {
         }
         cluster.runUntilDone(client);
         assertThat(client.failure).isNull();
-    }
-
-    @Test
-    @ExpectedFailure("limited-queries-starve")
-    void everyRunningQueryOfALimitedUserSavesATaskWithinAMinute(@TempDir Path directory) throws IOException {
-        options.setResourceGroups(directory, "[{'name': 'default', 'maxMemory': '1B'}]");
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        for (int index = 0; index < 90; index++) {
-            cluster.submit(QuerySpec.createChain(1, 10, 200));
-        }
-        cluster.events.runFor(1000);
-        SimulatedClient later = cluster.submit(QuerySpec.createChain(1, 10, 200));
-        cluster.events.runFor(60_000);
-        assertThat(later.status.state() == QueryState.QUEUED
-                        || later.status.statistics().savedTaskCount() > 0)
-                .as("the query in state %s is queued or has saved a task", later.status.state())
-                .isTrue();
-    }
-
-    @Test
-    @ExpectedFailure("failover-restarts-client-timeout")
-    void queryWithoutAClientEndsDespiteFailovers() {
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS));
-        cluster.events.runUntil("the registration", 60_000, () -> client.queryId != null);
-        client.stopped = true;
-        for (int failoverCount = 0; failoverCount < 10; failoverCount++) {
-            cluster.events.runFor(240_000);
-            cluster.log.handOver(cluster.log.getLeader(), cluster.coordinators.get(failoverCount % 3));
-        }
-        assertThat(cluster.checker.state.findQuery(client.queryId).filter(query -> !query.hasEnded()))
-                .as("the live query after 40 minutes without a request")
-                .isEmpty();
     }
 
     private static boolean isResumed(SimulatedCluster cluster, SimulatedClient client) {

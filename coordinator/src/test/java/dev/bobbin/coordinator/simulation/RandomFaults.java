@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.simulation;
 
+import com.google.common.collect.Sets;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import java.util.ArrayList;
@@ -100,6 +101,7 @@ final class RandomFaults {
     void injectFault() {
         Kind kind = events.drawElement(kinds);
         injectedKinds.add(kind);
+        cluster.evidence.interruptionCount += HARMLESS_KINDS.contains(kind) ? 0 : 1;
         events.drawElement(cluster.coordinators).takeSnapshot();
         SimulatedCoordinator leader = cluster.log.getLeader();
         SimulatedCoordinator coordinator =
@@ -130,13 +132,19 @@ final class RandomFaults {
             case SPOOL_DRAIN -> drain(spoolNode);
             case SPOOL_EMPTY_DISK -> {
                 crash(List.of(spoolNode));
+                cluster.evidence.destroyedReplicas.addAll(
+                        spoolNode.disk.objects().keySet());
                 spoolNode.wipeDisk();
             }
             case SPOOL_OLD_DISK -> restoreOldDisk(spoolNode);
             case SPOOL_CORRUPTION -> corruptObject(spoolNode);
             case SPOOL_FULL_DISK -> {
                 spoolNode.capacityBytes = spoolNode.usedBytes;
-                repairLater(() -> spoolNode.capacityBytes = cluster.options.spoolCapacityBytes);
+                long startMillis = events.getMillis();
+                repairLater(() -> {
+                    spoolNode.capacityBytes = cluster.options.spoolCapacityBytes;
+                    cluster.evidence.recordFullDisk(startMillis, events.getMillis());
+                });
             }
             case SPOOL_BROKEN -> {
                 spoolNode.failsWrites = true;
@@ -255,6 +263,8 @@ final class RandomFaults {
         SimulatedSpoolNode.Disk backup = node.disk.copy();
         repairLater(() -> {
             crash(List.of(node));
+            cluster.evidence.destroyedReplicas.addAll(Sets.difference(
+                    node.disk.objects().keySet(), backup.objects().keySet()));
             node.disk = backup;
         });
     }

@@ -10,7 +10,6 @@ import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -21,9 +20,6 @@ final class RandomScenario {
     private static final long QUERY_TIMEOUT_MILLIS = 3_600_000;
     private static final long REPAIR_TIMEOUT_MILLIS = 25_000;
     private static final long CLEANUP_TIMEOUT_MILLIS = 150_000;
-
-    private static final Set<String> FAULT_ERROR_NAMES =
-            Set.of("TASK_RETRIES_EXHAUSTED", "SAVED_OUTPUT_LOST", "RESULT_LOST", "SPOOL_CAPACITY_EXCEEDED");
 
     final SimulatedCluster cluster;
     private final EventQueue events;
@@ -120,9 +116,7 @@ final class RandomScenario {
                     "P5: no partial result",
                     client.queryId::toString);
         } else {
-            boolean harmless = RandomFaults.HARMLESS_KINDS.containsAll(faults.injectedKinds)
-                    && cluster.options.attemptFailureRate == 0
-                    && !isSpoolSmall();
+
             String name = client.failure.name();
             check(
                     (name.equals("USER_CANCELED") && client.canceled)
@@ -134,7 +128,7 @@ final class RandomScenario {
                                             .readMetadata(client.queryId)
                                             .rejected())
                             || (name.equals("TASK_RETRIES_EXHAUSTED") && alwaysFailing)
-                            || (!harmless && FAULT_ERROR_NAMES.contains(name)),
+                            || cluster.evidence.explainsFailure(client),
                     "P4: a query fails only for a cause that explains it",
                     () -> client.failure + " after " + faults.injectedKinds);
         }

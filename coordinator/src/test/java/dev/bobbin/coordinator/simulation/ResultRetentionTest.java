@@ -26,7 +26,7 @@ class ResultRetentionTest {
     @TempDir
     private Path directory;
 
-    private final ClusterOptions options = new ClusterOptions();
+    private final ClusterOptions options = new ClusterOptions().disableResultQuota();
 
     @BeforeEach
     void limitSpool() {

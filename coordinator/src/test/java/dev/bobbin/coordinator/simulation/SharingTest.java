@@ -312,6 +312,37 @@ class SharingTest {
                 .hasMessageContaining(expectedText);
     }
 
+    @Test
+    void everyRunningQueryOfALimitedUserSavesATaskWithinAMinute() throws IOException {
+        SimulatedCluster cluster = startWithGroups("[{'name': 'default', 'maxMemory': '1B'}]");
+        for (int index = 0; index < 90; index++) {
+            cluster.submit(QuerySpec.createChain(1, 10, 200));
+        }
+        cluster.events.runFor(1000);
+        SimulatedClient later = cluster.submit(QuerySpec.createChain(1, 10, 200));
+        cluster.events.runFor(60_000);
+        assertThat(later.status.state() == QueryState.QUEUED
+                        || later.status.statistics().savedTaskCount() > 0)
+                .as("the query in state %s is queued or has saved a task", later.status.state())
+                .isTrue();
+    }
+
+    @Test
+    void attemptOnAPausedWorkerGetsASuccessorAtTheMemoryLimit() throws IOException {
+        SimulatedCluster cluster = startWithGroups("[{'name': 'default', 'maxMemory': '1B'}]");
+        cluster.submit(QuerySpec.createChain(1, 10, 60_000));
+        cluster.submit(QuerySpec.createChain(1, 10, 60_000));
+        cluster.events.runFor(10_000);
+        SimulatedCluster.StartedAttempt paused = cluster.startedAttempts.getLast();
+        paused.worker().pause();
+        cluster.events.runFor(2200);
+
+        assertThat(cluster.startedAttempts)
+                .hasSize(2)
+                .allMatch(attempt ->
+                        attempt.attemptId().taskId().equals(paused.attemptId().taskId()));
+    }
+
     private SimulatedCluster startWithGroups(String json) throws IOException {
         options.setResourceGroups(directory, json);
         return SimulatedCluster.start(options);

@@ -28,6 +28,7 @@ final class SimulatedClient {
     private static final long PAGE_RETRY_MILLIS = 500;
 
     final QuerySpec spec;
+    final String user;
     final List<Long> pages = new ArrayList<>();
     QueryId queryId;
     QueryStatus status;
@@ -48,6 +49,7 @@ final class SimulatedClient {
         this.cluster = cluster;
         this.events = cluster.events;
         this.spec = spec;
+        this.user = session.user();
         this.target = events.drawElement(cluster.coordinators);
         call(requests -> requests.register(sql, session, gatewayWaitMillis), registered -> {
             cluster.checker.onRegistrationAcknowledged(registered.queryId());

@@ -38,6 +38,7 @@ final class SimulatedCluster {
     final EventQueue events;
 
     final SimulatedCatalog catalog = new SimulatedCatalog(this);
+    final FaultEvidence evidence = new FaultEvidence(this);
     final SimulatedLog log;
     final List<SimulatedCoordinator> coordinators;
     final List<SimulatedWorker> workers;

@@ -191,7 +191,10 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
 
     /** Makes a read find the object corrupt. */
     void corruptObject(AttemptId attemptId) {
-        catalog.findSealed(attemptId).ifPresent(catalog::markLost);
+        catalog.findSealed(attemptId).ifPresent(replica -> {
+            cluster.evidence.destroyedReplicas.add(attemptId);
+            catalog.markLost(replica);
+        });
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.plan.stage.StageErrorCode;
+import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
@@ -425,6 +426,9 @@ final class SimulatedWorker extends SimulatedProcess {
                 || events.drawChance(cluster.options.attemptFailureRate);
         AttemptResult failure =
                 createFailure(attemptId, StandardErrorCode.GENERIC_INTERNAL_ERROR, null, attempt.durationMillis);
+        if (fails) {
+            cluster.evidence.unavoidableFailures.add(attemptId);
+        }
         if (fails && events.random.nextBoolean()) {
             return failure;
         }
@@ -452,6 +456,13 @@ final class SimulatedWorker extends SimulatedProcess {
             }
         }
         if (replicas.size() < 2) {
+            if (cluster.spoolNodes.stream()
+                            .filter(node ->
+                                    canReach(node) && !node.failsWrites && node.diskHealth == DiskStatus.Health.HEALTHY)
+                            .count()
+                    < 2) {
+                cluster.evidence.unavoidableFailures.add(attemptId);
+            }
             return createFailure(attemptId, error, null, attempt.durationMillis);
         }
         int pageCount = QuerySpec.getPageCount(attemptId.taskId().taskIndex());

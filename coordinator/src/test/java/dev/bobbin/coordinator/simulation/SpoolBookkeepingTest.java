@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SpoolBookkeepingTest {
     private static final long MEGABYTE = 1 << 20;
 
-    private final ClusterOptions options = new ClusterOptions();
+    private final ClusterOptions options = new ClusterOptions().disableResultQuota();
 
     @Test
     void replicasAreOnDifferentRacksAndConsumedStagesStayUntilTheirSpaceIsNeeded() {

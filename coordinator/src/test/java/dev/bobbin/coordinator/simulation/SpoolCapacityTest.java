@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SpoolCapacityTest {
     private static final long MEGABYTE = 1 << 20;
 
-    private final ClusterOptions options = new ClusterOptions();
+    private final ClusterOptions options = new ClusterOptions().disableResultQuota();
 
     @BeforeEach
     void createSixNodesOfOneHundredMegabytes() {

@@ -168,6 +168,35 @@ class SpoolOutageTest {
         assertThat(client.failure == null ? null : client.failure.name()).isEqualTo(expectedErrorName);
     }
 
+    @Test
+    void oneUnreadableInputStartsTheRecomputationOfAllOnItsNodes() {
+        options.spoolNodeCount = 4;
+        options.rackCount = 4;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 200, List.of(), 10), StageSpec.of(1, 1, List.of(0), 5000)));
+        cluster.events.runFor(2000);
+        cluster.spoolNodes.getFirst().blockedTargets.addAll(cluster.workers);
+        cluster.spoolNodes.getFirst().blockedTargets.addAll(cluster.spoolNodes);
+        cluster.spoolNodes.getLast().crash(true);
+
+        assertThat(cluster.runUntilDone(client)).isLessThan(60_000);
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
+    void inputOnTwoHealthyNodesThatNoWorkerReachesIsRecomputed() {
+        options.spoolNodeCount = 4;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 10), StageSpec.of(1, 1, List.of(0), 5000)));
+        cluster.events.runFor(1000);
+        listReplicaHolders(cluster).forEach(node -> node.blockedTargets.addAll(cluster.workers));
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+    }
+
     private static List<SimulatedSpoolNode> listReplicaHolders(SimulatedCluster cluster) {
         List<SpoolEndpoint> replicas = cluster.getWinners().getFirst().replicas();
         return cluster.spoolNodes.stream()

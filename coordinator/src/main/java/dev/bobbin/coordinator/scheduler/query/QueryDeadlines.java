@@ -2,14 +2,18 @@ package dev.bobbin.coordinator.scheduler.query;
 
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
+import dev.bobbin.coordinator.state.LogRecord.ClientIdle;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import org.jspecify.annotations.Nullable;
 
-/** Ends queries that exceed a time limit. The timers of client requests restart at a failover. */
+/** Ends queries that exceed a time limit. */
 public final class QueryDeadlines {
+    /** A client's idle time is logged in steps of this size, and at least one step of its timeout is left after a failover. */
+    private static final long IDLE_STEP_MILLIS = 60_000;
+
     private final LeaderContext context;
     private final LiveQueries queries;
     private long lastAvailableMillis;
@@ -28,7 +32,7 @@ public final class QueryDeadlines {
     /** Called when clients and nodes could not reach this leader until now. */
     public void restartTimers() {
         lastAvailableMillis = context.getMillis();
-        queries.getAll().forEach(run -> run.recordRequest(lastAvailableMillis));
+        queries.getAll().forEach(run -> run.restartClientTimer(lastAvailableMillis));
     }
 
     /** @param unavailableReason why the cluster cannot run tasks, or null if it can */
@@ -44,19 +48,33 @@ public final class QueryDeadlines {
     }
 
     private void checkQuery(QueryRun run, @Nullable String unavailableReason) {
-        long idleMillis = context.getMillis() - run.getLastRequestMillis();
-        if (idleMillis >= context.getSettings().clientTimeoutMillis()
-                && !run.getState().isDetached()) {
-            context.failQuery(
-                    run.getId(),
-                    StandardErrorCode.ABANDONED_QUERY,
-                    "The client has not asked for the query for %d s".formatted(idleMillis / 1000));
+        if (!run.getState().isDetached()) {
+            checkClient(run);
+        }
+        if (run.isAdmitted()) {
+            run.checkStarvation(context.getMillis());
         }
         if (run.hasStarted()) {
             if (!run.getState().hasPreparedChange()) {
                 checkWaits(run, unavailableReason);
             }
             checkRunTime(run);
+        }
+    }
+
+    private void checkClient(QueryRun run) {
+        long idleMillis = context.getMillis() - run.getLastRequestMillis();
+        long timeoutMillis = context.getSettings().clientTimeoutMillis();
+        long inheritedMillis = Math.min(
+                idleMillis - idleMillis % IDLE_STEP_MILLIS,
+                Math.max(0, timeoutMillis / IDLE_STEP_MILLIS - 1) * IDLE_STEP_MILLIS);
+        if (idleMillis >= timeoutMillis) {
+            context.failQuery(
+                    run.getId(),
+                    StandardErrorCode.ABANDONED_QUERY,
+                    "The client has not asked for the query for %d s".formatted(idleMillis / 1000));
+        } else if (inheritedMillis != run.getState().getClientIdleMillis()) {
+            context.getLog().append(new ClientIdle(run.getId(), inheritedMillis));
         }
     }
 

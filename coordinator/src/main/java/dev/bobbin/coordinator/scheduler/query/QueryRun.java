@@ -26,6 +26,7 @@ public final class QueryRun {
             .thenComparingInt(run -> run.userShare.getAttemptCount())
             .thenComparingLong(run -> run.userShare.getLastAssignmentNumber())
             .thenComparingInt(run -> run.attemptCount)
+            .thenComparingLong(run -> run.starved ? run.lastActiveMillis : Long.MAX_VALUE)
             .thenComparingLong(run -> run.turnNumber);
 
     /** The order in which queries are admitted: users with fewer running queries first. */
@@ -75,6 +76,8 @@ public final class QueryRun {
     }
 
     private static final long NOT_STARTED = -1;
+    /** A query without an attempt for this long precedes the earlier queries of its user. */
+    private static final long STARVATION_TIMEOUT_MILLIS = 30_000;
 
     private final Query state;
     private ResourceGroup group;
@@ -88,6 +91,9 @@ public final class QueryRun {
     private long startMillis = NOT_STARTED;
     private long lastRequestMillis;
     private int attemptCount;
+    private long lastActiveMillis;
+    private boolean activeSinceLastCheck = true;
+    private boolean starved;
     private boolean polled;
     private long unsavedBytes;
     private double progress;
@@ -106,7 +112,7 @@ public final class QueryRun {
         this.group = group;
         this.groupShare = groupShare;
         this.userShare = userShare;
-        this.lastRequestMillis = nowMillis;
+        this.lastRequestMillis = nowMillis - state.getClientIdleMillis();
         this.turnNumber = turnNumber;
         if (state.getAdmission() != null) {
             phase = Phase.RUNNING;
@@ -190,6 +196,11 @@ public final class QueryRun {
 
     public void recordRequest(long nowMillis) {
         lastRequestMillis = nowMillis;
+    }
+
+    /** Called when the client could not reach this leader until now. */
+    void restartClientTimer(long nowMillis) {
+        lastRequestMillis = Math.max(lastRequestMillis, nowMillis - state.getClientIdleMillis());
     }
 
     public void startWaiting(WaitCause cause, String reason) {
@@ -290,8 +301,18 @@ public final class QueryRun {
     void addAttempt(long memoryBytes, long assignmentNumber, boolean shortAttempt) {
         turnNumber = shortAttempt ? turnNumber : assignmentNumber;
         attemptCount++;
+        activeSinceLastCheck = true;
+        starved = false;
         groupShare.addAttempt(memoryBytes, assignmentNumber);
         userShare.addAttempt(memoryBytes, assignmentNumber);
+    }
+
+    void checkStarvation(long nowMillis) {
+        if (activeSinceLastCheck) {
+            lastActiveMillis = nowMillis;
+        }
+        activeSinceLastCheck = attemptCount > 0;
+        starved = nowMillis - lastActiveMillis >= STARVATION_TIMEOUT_MILLIS;
     }
 
     void removeAttempt(long memoryBytes) {

@@ -3,10 +3,12 @@ package dev.bobbin.coordinator.scheduler.spool;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.spool.SavedObject;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Finds the objects that workers cannot read although a node of theirs sends healthy heartbeats. */
 final class ReadFailures {
@@ -16,11 +18,13 @@ final class ReadFailures {
     private record Outage(long startMillis, long lastFailureMillis, Set<String> workerIds) {}
 
     private final LeaderContext context;
+    private final SpoolNodes nodes;
     private final Map<AttemptId, Outage> outages = new HashMap<>();
     private final Set<AttemptId> unreadableObjectIds = new HashSet<>();
 
-    ReadFailures(LeaderContext context) {
+    ReadFailures(LeaderContext context, SpoolNodes nodes) {
         this.context = context;
+        this.nodes = nodes;
     }
 
     /** @param startMillis when the reader last made progress, since a read that hangs fails only after its timeouts */
@@ -39,8 +43,22 @@ final class ReadFailures {
                         >= Math.min(
                                 MIN_WORKER_COUNT,
                                 context.getState().getWorkerIds().size())) {
-            unreadableObjectIds.add(objectId);
+            context.getState().findWinner(objectId).ifPresent(this::markUnreadable);
         }
+    }
+
+    /** Includes the query's other objects that depend on the same nodes, since finding each by itself would take a timeout. */
+    private void markUnreadable(SavedObject object) {
+        if (!unreadableObjectIds.add(object.attemptId())) {
+            return;
+        }
+        context.getState().findQuery(object.attemptId().taskId().queryId()).stream()
+                .flatMap(query -> query.getStages().stream())
+                .flatMap(stage -> stage.getWinners().stream())
+                .filter(other -> other.replicas().stream()
+                        .allMatch(replica -> object.replicas().contains(replica)
+                                || !nodes.getNode(replica).isReadable()))
+                .forEach(other -> unreadableObjectIds.add(other.attemptId()));
     }
 
     boolean isUnreadable(AttemptId objectId) {
@@ -48,7 +66,8 @@ final class ReadFailures {
     }
 
     void removeQuery(QueryId queryId) {
-        outages.keySet().removeIf(objectId -> objectId.taskId().queryId().equals(queryId));
-        unreadableObjectIds.retainAll(outages.keySet());
+        Predicate<AttemptId> isOfQuery = objectId -> objectId.taskId().queryId().equals(queryId);
+        outages.keySet().removeIf(isOfQuery);
+        unreadableObjectIds.removeIf(isOfQuery);
     }
 }

@@ -40,6 +40,7 @@ final class ReplicaRepairer {
     private final ReplicaPlacement placement;
     private final RepairDelayPolicy delayPolicy;
     private final AbsentObjects absentObjects;
+    private final ReadFailures readFailures;
     private final Queue<AttemptId> objectsToRepair = new ArrayDeque<>();
     /** The target of each object that is being copied, until the new replica is in the log. */
     private final Map<AttemptId, RemoteSpoolNode> repairTargets = new LinkedHashMap<>();
@@ -67,6 +68,7 @@ final class ReplicaRepairer {
         this.nodes = nodes;
         this.placement = placement;
         this.delayPolicy = delayPolicy;
+        this.readFailures = readFailures;
         this.targets = new RepairTargets(context);
         this.absentObjects = new AbsentObjects(context, nodes, readFailures, this::requestScan);
         this.lastScanMillis = context.getMillis() - MIN_SCAN_INTERVAL_MILLIS;
@@ -183,7 +185,11 @@ final class ReplicaRepairer {
 
     private void checkTask(Query query, Task task, long delayMillis) {
         SavedObject winner = task.findRetainedObject().orElse(null);
-        if (winner == null || (task.isSaved() && !isUnderReplicated(winner) && !shouldSeparateRacks(winner))) {
+        if (winner == null
+                || (task.isSaved()
+                        && !isUnderReplicated(winner)
+                        && !shouldSeparateRacks(winner)
+                        && !readFailures.isUnreadable(winner.attemptId()))) {
             return;
         }
         scanNeeded = true;

@@ -51,7 +51,7 @@ public final class SpoolManager {
         this.state = context.getState();
         this.nodes = new SpoolNodes(context);
         this.placement = new ReplicaPlacement(context, nodes);
-        this.readFailures = new ReadFailures(context);
+        this.readFailures = new ReadFailures(context, nodes);
         this.repairer = new ReplicaRepairer(
                 context,
                 nodes,

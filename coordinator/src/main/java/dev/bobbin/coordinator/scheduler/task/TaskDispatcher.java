@@ -17,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Assigns free slots to queued tasks, fairly among groups, then users, then queries. */
@@ -78,7 +79,7 @@ final class TaskDispatcher {
             }
             QueryRun next = Collections.min(candidates, QueryRun.FAIR_ORDER);
             context.runForQuery(next.getId(), () -> {
-                if (context.isFailing(next.getId()) || next.isAtMemoryLimit() || !dispatchTask(next)) {
+                if (context.isFailing(next.getId()) || !dispatchTask(next)) {
                     candidates.removeIf(run -> run.equals(next) || !canUseFreeSlot(run));
                 }
             });
@@ -88,7 +89,7 @@ final class TaskDispatcher {
 
     private boolean canUseFreeSlot(QueryRun run) {
         if (run.isAtMemoryLimit()) {
-            return false;
+            return findSuspendedTask(run).isPresent();
         }
         for (StageRun stage : registry.getStages(run)) {
             if (canUseFreeSlot(stage)) {
@@ -105,7 +106,23 @@ final class TaskDispatcher {
                         || !stage.getQueue(TaskQueue.INTERRUPTED).isEmpty());
     }
 
+    /** Returns a queued task whose attempt is on a silent worker. Its successor takes over that attempt's share of a memory limit. */
+    private Optional<TaskRun> findSuspendedTask(QueryRun run) {
+        for (StageRun stage : registry.getStages(run)) {
+            for (TaskRun task : stage.getQueue(TaskQueue.INTERRUPTED)) {
+                if (stage.isRunnable() && !task.getAttempts().isEmpty() && task.needsAttempt()) {
+                    return Optional.of(task);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
     private boolean dispatchTask(QueryRun run) {
+        if (run.isAtMemoryLimit()) {
+            TaskRun task = findSuspendedTask(run).orElse(null);
+            return task != null && dispatchAtRetryRate(() -> dispatchQueuedTask(task, TaskQueue.INTERRUPTED));
+        }
         for (StageRun stage : registry.getStages(run)) {
             if (canUseFreeSlot(stage)
                     && (dispatchAtRetryRate(stage, TaskQueue.INTERRUPTED)
@@ -119,7 +136,11 @@ final class TaskDispatcher {
     }
 
     private boolean dispatchAtRetryRate(StageRun stage, TaskQueue queue) {
-        if (stage.getQueue(queue).isEmpty() || !retryLimiter.checkToken() || !dispatchFrom(stage, queue)) {
+        return !stage.getQueue(queue).isEmpty() && dispatchAtRetryRate(() -> dispatchFrom(stage, queue));
+    }
+
+    private boolean dispatchAtRetryRate(BooleanSupplier dispatch) {
+        if (!retryLimiter.checkToken() || !dispatch.getAsBoolean()) {
             return false;
         }
         retryLimiter.takeToken();
@@ -135,13 +156,17 @@ final class TaskDispatcher {
                 task.dequeue();
                 continue;
             }
-            if ((queue == TaskQueue.INTERRUPTED && dispatchToRecoverySlot(task))
-                    || dispatchToSlot(task, policy.selectSlotClass(stage), selectWorkers(task))) {
+            if (dispatchQueuedTask(task, queue)) {
                 return true;
             }
             skippedCount++;
         }
         return false;
+    }
+
+    private boolean dispatchQueuedTask(TaskRun task, TaskQueue queue) {
+        return (queue == TaskQueue.INTERRUPTED && dispatchToRecoverySlot(task))
+                || dispatchToSlot(task, policy.selectSlotClass(task.getStage()), selectWorkers(task));
     }
 
     private boolean dispatchToSlot(TaskRun task, SlotClass slotClass, Predicate<RemoteWorker> acceptable) {
