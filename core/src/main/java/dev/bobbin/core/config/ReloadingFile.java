@@ -15,12 +15,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The parsed content of an operator's file, which a background thread reads again twice a second. {@link #get} never waits
- * for the disk. A missing or invalid file keeps the previous content.
+ * for the disk. A missing or invalid file keeps the previous content, and so does one that is still being written.
  */
 public final class ReloadingFile<T> implements Supplier<T> {
     private static final Logger LOG = LoggerFactory.getLogger(ReloadingFile.class);
     private static final Executor DELAYED_EXECUTOR =
             CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+
+    /** A redirection empties the file until its generator writes, so an empty text must last for 30 s. */
+    private static final int EMPTY_TEXT_READ_COUNT = 60;
 
     private final Path file;
     private final Function<String, T> parser;
@@ -28,9 +31,11 @@ public final class ReloadingFile<T> implements Supplier<T> {
 
     // Only reload() accesses these fields.
     private String text;
+    private String latestText = "";
+    private long latestTextReadCount;
     private String problem = "";
 
-    private ReloadingFile(Path file, Function<String, T> parser) throws IOException {
+    ReloadingFile(Path file, Function<String, T> parser) throws IOException {
         this.file = file;
         this.parser = parser;
         text = readText(file);
@@ -69,10 +74,12 @@ public final class ReloadingFile<T> implements Supplier<T> {
         });
     }
 
-    private void reload() {
+    void reload() {
         try {
             String newText = readText(file);
-            if (!newText.equals(text)) {
+            latestTextReadCount = newText.equals(latestText) ? latestTextReadCount + 1 : 1;
+            latestText = newText;
+            if (!newText.equals(text) && latestTextReadCount >= (newText.isEmpty() ? EMPTY_TEXT_READ_COUNT : 2)) {
                 content = parser.apply(newText);
                 text = newText;
                 LOG.info("Reloaded {}", file);

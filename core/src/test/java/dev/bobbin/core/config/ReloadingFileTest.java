@@ -6,6 +6,7 @@ import dev.bobbin.core.thread.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -15,6 +16,25 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class ReloadingFileTest {
     private static final ConfigKey<Path> KEY = ConfigKey.ofPath("test.file", null, "A file with one number.");
+
+    @Test
+    void appliesOnlyATextThatLasts(@TempDir Path directory) throws Exception {
+        Path file = Files.writeString(directory.resolve("users"), "ann bob");
+        ReloadingFile<String> users = new ReloadingFile<>(file, text -> text);
+        for (String text : List.of("", "", "", "ann", "ann bob eve")) {
+            Files.writeString(file, text);
+            users.reload();
+            assertThat(users.get()).isEqualTo("ann bob");
+        }
+        users.reload();
+        assertThat(users.get()).isEqualTo("ann bob eve");
+
+        Files.writeString(file, "");
+        for (int count = 0; count < 60; count++) {
+            users.reload();
+        }
+        assertThat(users.get()).isEmpty();
+    }
 
     @Test
     void appliesValidChangesAndKeepsTheContentOnInvalidOnes(@TempDir Path directory) throws Exception {
