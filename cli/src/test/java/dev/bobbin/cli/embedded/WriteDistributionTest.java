@@ -51,6 +51,16 @@ class WriteDistributionTest {
     }
 
     @Test
+    void wideRowsAreSavedOnlyOnce() {
+        List<StageProfile> stages = createTable(
+                "",
+                "SELECT o_orderkey, to_hex(sha512(to_utf8(o_comment))) AS digest FROM tpch.sf1.orders WHERE o_custkey % 15 = 1",
+                "256MB");
+
+        assertThat(stages).hasSize(2);
+    }
+
+    @Test
     void writeToOnePartitionHasNoExchange() {
         List<StageProfile> stages = createTable(
                 "'day(loaded)'", "SELECT *, DATE '2024-02-29' AS loaded FROM (%s)".formatted(ORDERS), "256MB");

@@ -37,7 +37,7 @@ record WriteDistributor(Distributor distributor, StepBuilder step, TableWrite wr
         if (tasks.size() == 1 || fillsFiles(sizeBytes, tasks)) {
             return addWriter(input, input.root(), tasks);
         }
-        if (estimate.work() > 2 * estimate.rowCount()) {
+        if (!(input.root() instanceof ExchangeRead) && estimate.work() > 2 * estimate.rowCount()) {
             // Fewer tasks would slow the computation. The few rows are saved instead, and merged by their exact sizes.
             return new Deferred(write.withInput(step.addStage(input, new StageOutput.Single())));
         }
