@@ -9,6 +9,9 @@
 
 **Fix.** `JoinGraph.findGuardVertices` does not wait for tables that also have a key to the other side. The query takes 0.2 s again.
 
+An independent tester of the core then found that one such table disabled all other guards of the key. Now only that table is left out
+(`joinKeyIsComputedAfterTheOtherJoins`).
+
 **Cost.** Such a table does not guard the key, as in release 0.2.0. A composite key of a cast and a plain column is still hashed on the
 plain column alone.
 

@@ -315,21 +315,24 @@ final class JoinGraph {
     }
 
     /**
-     * Returns the vertices that {@code edge} waits for on its {@code side}. It waits for none if they have a key to its other side,
+     * Returns the vertices that {@code edge} waits for on its {@code side}. It waits for none that has a key to its other side,
      * because that key would make the edge a filter of a join that may be quadratic.
      */
     private BitSet findGuardVertices(BitSet side, Edge edge) {
-        BitSet guards = Columns.subtract(findJoinableVertices(side), edge.vertices());
         BitSet otherSide = Columns.subtract(edge.vertices(), side);
-        boolean hasOtherKey = Stream.concat(
+        BitSet excluded = new BitSet();
+        Stream.concat(
                         classes.stream().map(EquivalenceClass::vertices),
                         edges.stream().filter(other -> !other.sides().isEmpty()).map(Edge::vertices))
-                .anyMatch(joined -> joined.intersects(guards) && joined.intersects(otherSide));
-        return hasOtherKey ? new BitSet() : guards;
+                .filter(otherSide::intersects)
+                .forEach(excluded::or);
+        BitSet guards = Columns.subtract(findJoinableVertices(side, excluded), edge.vertices());
+        // An attachment can still require an excluded vertex.
+        return guards.intersects(excluded) ? new BitSet() : guards;
     }
 
     /** Returns {@code start} and the vertices that the keys and attachments so far can join to it, one at a time and without multiplying its rows. */
-    private BitSet findJoinableVertices(BitSet start) {
+    private BitSet findJoinableVertices(BitSet start, BitSet excluded) {
         BitSet joined = (BitSet) start.clone();
         int previousCount = 0;
         while (joined.cardinality() > previousCount) {
@@ -338,13 +341,15 @@ final class JoinGraph {
             for (EquivalenceClass equivalence : classes) {
                 if (equivalence.vertices().intersects(joined)) {
                     equivalence.columns().stream()
-                            .filter(column -> hasFewRowsPerKey(getVertexIndex(column), column))
+                            .filter(column -> !excluded.get(getVertexIndex(column))
+                                    && hasFewRowsPerKey(getVertexIndex(column), column))
                             .forEach(column -> joined.set(getVertexIndex(column)));
                 }
             }
             for (Edge edge : edges) {
                 BitSet missing = Columns.subtract(edge.vertices(), joined);
                 if (missing.cardinality() == 1
+                        && !missing.intersects(excluded)
                         && edge.sides().contains(missing)
                         && vertices.get(missing.nextSetBit(0)).attachment() == null
                         && hasFewRowsPerKey(

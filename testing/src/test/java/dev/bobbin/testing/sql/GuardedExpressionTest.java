@@ -174,6 +174,8 @@ class GuardedExpressionTest {
     @ValueSource(
             strings = {
                 ORDER_REFS + " JOIN orders o ON o.id = CAST(r.text AS integer)",
+                ORDER_REFS
+                        + " JOIN orders o ON o.id = CAST(r.text AS integer) JOIN refs d ON d.id = r.id AND d.kind = o.id % 2",
                 "orders o, refs r, kinds k WHERE o.id = CAST(r.text AS integer) AND k.kind = r.kind AND k.name = 'order'",
                 "orders o JOIN refs r ON o.id = CAST(r.text AS integer) WHERE r.kind IN (" + ORDER_KIND + ")"
             })
