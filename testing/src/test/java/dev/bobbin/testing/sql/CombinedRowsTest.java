@@ -123,6 +123,20 @@ class CombinedRowsTest {
     }
 
     @Test
+    void nestedRowIsComparedWithTheFieldThatStoresIt() {
+        executeQuery(
+                "CREATE TABLE trips (trip row(origin row(lat integer, lon integer), destination row(lon integer, lat integer)))");
+        executeQuery("INSERT INTO trips VALUES NULL");
+        executeQuery("UPDATE trips SET trip = coalesce(trip, ROW(ROW(1, 2), ROW(3, 4)))");
+
+        assertThat(executeQuery("SELECT trip.origin.lon, trip.destination.lon FROM trips"))
+                .containsExactly("[2,3]");
+        assertThat(engine.execute("UPDATE trips SET trip = coalesce(ROW(trip.destination, trip.destination), trip)")
+                        .errorName())
+                .isEqualTo("TYPE_MISMATCH");
+    }
+
+    @Test
     void castInAConditionDoesNotExcuseADisplacedField() {
         StatementOutcome outcome = engine.execute(INSERT
                 + "SELECT coalesce(p, ROW(0, 0)) FROM source WHERE CAST(p AS row(bigint, bigint)) = ROW(20, 10)");

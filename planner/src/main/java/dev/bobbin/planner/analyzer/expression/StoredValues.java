@@ -19,13 +19,13 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.TypeCoercion;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.Lambda;
 import dev.bobbin.plan.expression.Expression.LambdaParameter;
 import dev.bobbin.plan.expression.Operators;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -85,32 +85,42 @@ public final class StoredValues {
 
     /** Returns whether coercing {@code source} to {@code coerced} changes the names of a row whose fields {@code column} has in another order. */
     public static boolean losesFieldOrder(Type source, Type coerced, Type column) {
-        return containsPair(
-                source,
-                coerced,
-                (from, to) -> from instanceof RowType fromRow
-                        && to instanceof RowType toRow
-                        && !listNames(fromRow).equals(listNames(toRow))
-                        && containsPair(
-                                column,
-                                column,
-                                (stored, _) -> stored instanceof RowType storedRow
-                                        && storedRow.fields().size()
-                                                == fromRow.fields().size()
-                                        && mayBeStoredIn(fromRow, storedRow, column)
-                                        && (displacesField(from, stored)
-                                                || (displacesField(from, to) && displacesField(to, stored)))));
+        BiPredicate<Type, Type> isDestination =
+                (stored, _) -> source instanceof RowType && mayBeStoredIn(coerced, stored);
+        return containsPair(column, column, isDestination)
+                ? containsPair(
+                        column, column, isDestination.and((stored, _) -> losesFieldOrderIn(source, coerced, stored)))
+                : anyPartsMatch(source, coerced, (from, to) -> losesFieldOrder(from, to, column));
     }
 
-    /** A row that has exactly the field names of one of the column's row types belongs there, and not in the others. */
-    private static boolean mayBeStoredIn(RowType row, RowType stored, Type column) {
-        return hasSameNames(row, stored)
-                || !containsPair(
-                        column, column, (other, _) -> other instanceof RowType otherRow && hasSameNames(row, otherRow));
+    /** A row can reach every part of the column whose field types fit, by name or by position. */
+    private static boolean mayBeStoredIn(Type row, Type stored) {
+        return stored instanceof RowType
+                && (TypeCoercion.getCommonSuperType(row, stored).isPresent()
+                        || TypeCoercion.getCommonSuperType(arrangeFields(row, stored), stored)
+                                .isPresent());
     }
 
-    private static boolean hasSameNames(RowType first, RowType second) {
-        return new HashSet<>(listNames(first)).equals(new HashSet<>(listNames(second)));
+    private static boolean losesFieldOrderIn(Type source, Type coerced, Type stored) {
+        List<Type> sourceParts = listParts(source);
+        List<Type> coercedParts = listParts(coerced);
+        List<Type> storedParts = listParts(stored);
+        if (sourceParts.size() != storedParts.size() || coercedParts.size() != storedParts.size()) {
+            return false;
+        }
+        List<Integer> indexes = IntStream.range(0, storedParts.size()).boxed().toList();
+        if (source instanceof RowType from && coerced instanceof RowType to && stored instanceof RowType storedRow) {
+            if (!listNames(from).equals(listNames(to))
+                    && (displacesField(from, stored) || (displacesField(from, to) && displacesField(to, stored)))) {
+                return true;
+            }
+            indexes = listSourceIndexes(to, storedRow);
+        }
+        return Streams.zip(
+                        indexes.stream(),
+                        storedParts.stream(),
+                        (index, part) -> losesFieldOrderIn(sourceParts.get(index), coercedParts.get(index), part))
+                .anyMatch(Boolean::booleanValue);
     }
 
     /** {@code value} is outside any lambda. */
@@ -179,23 +189,22 @@ public final class StoredValues {
 
     /** Returns whether {@code test} holds for the types, or for their parts at one position. */
     private static boolean containsPair(Type source, Type target, BiPredicate<Type, Type> test) {
-        return test.test(source, target)
-                || switch (source) {
-                    case ArrayType from
-                    when target instanceof ArrayType to -> containsPair(from.elementType(), to.elementType(), test);
-                    case MapType from
-                    when target instanceof MapType to ->
-                        containsPair(from.keyType(), to.keyType(), test)
-                                || containsPair(from.valueType(), to.valueType(), test);
-                    case RowType from
-                    when target instanceof RowType to ->
-                        Streams.zip(
-                                        from.getFieldTypes().stream(),
-                                        to.getFieldTypes().stream(),
-                                        (first, second) -> containsPair(first, second, test))
-                                .anyMatch(Boolean::booleanValue);
-                    default -> false;
-                };
+        return test.test(source, target) || anyPartsMatch(source, target, (from, to) -> containsPair(from, to, test));
+    }
+
+    private static boolean anyPartsMatch(Type source, Type target, BiPredicate<Type, Type> test) {
+        return source.getClass() == target.getClass()
+                && Streams.zip(listParts(source).stream(), listParts(target).stream(), test::test)
+                        .anyMatch(Boolean::booleanValue);
+    }
+
+    private static List<Type> listParts(Type type) {
+        return switch (type) {
+            case ArrayType array -> List.of(array.elementType());
+            case MapType map -> List.of(map.keyType(), map.valueType());
+            case RowType row -> row.getFieldTypes();
+            default -> List.of();
+        };
     }
 
     private static boolean displacesField(Type source, Type target) {
