@@ -19,6 +19,9 @@ final class FunctionBodyTracker {
     /** The parentheses that are open since {@code RETURNS}, as in the names of a row type's fields. */
     private int returnTypeDepth;
 
+    /** The parentheses that are open inside a block, where no statement can start. */
+    private int expressionDepth;
+
     /** @param token in upper case, and not a comment */
     void addToken(String token) {
         if (followsClosingEnd && !CONTROL_KEYWORDS.contains(token)) {
@@ -28,11 +31,15 @@ final class FunctionBodyTracker {
                 && token.equals("END")
                 && (previousToken.equals(";") || previousToken.equals("BEGIN"));
         switch (token) {
-            case "FUNCTION" -> hasFunctionKeyword = true;
+            case "FUNCTION" ->
+                hasFunctionKeyword |= Set.of("WITH", "CREATE", "REPLACE").contains(previousToken);
             case "RETURNS" -> expectsBody |= hasFunctionKeyword && previousToken.equals(")");
             case "RETURN" -> expectsBody &= returnTypeDepth > 0;
-            case "(" -> returnTypeDepth += expectsBody ? 1 : 0;
-            case ")" -> returnTypeDepth -= expectsBody ? 1 : 0;
+            case "(", ")" -> {
+                int change = token.equals("(") ? 1 : -1;
+                returnTypeDepth += expectsBody ? change : 0;
+                expressionDepth += blockDepth > 0 ? change : 0;
+            }
             case "CASE" ->
                 caseExpressionDepth += blockDepth > 0 && !startsStatement() && !previousToken.equals("END") ? 1 : 0;
             case "END" -> caseExpressionDepth = Math.max(0, caseExpressionDepth - 1);
@@ -48,7 +55,10 @@ final class FunctionBodyTracker {
     }
 
     private boolean startsStatement() {
-        return blockDepth > 0 && caseExpressionDepth == 0 && STATEMENT_PREDECESSORS.contains(previousToken);
+        return blockDepth > 0
+                && caseExpressionDepth == 0
+                && expressionDepth == 0
+                && STATEMENT_PREDECESSORS.contains(previousToken);
     }
 
     boolean isInsideBlock() {

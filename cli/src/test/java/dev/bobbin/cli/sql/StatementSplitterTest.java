@@ -41,6 +41,8 @@ class StatementSplitterTest {
                 "WITH FUNCTION f(begin int) RETURNS int RETURN begin SELECT begin FROM t",
                 "WITH FUNCTION f(x int) RETURNS ROW(begin int, finish int) RETURN ROW(x, x) SELECT f(1).finish",
                 "WITH FUNCTION f(begin int) RETURNS ROW(begin int) BEGIN RETURN ROW(CASE WHEN true THEN begin ELSE begin END); END SELECT f(1)",
+                "WITH FUNCTION f(begin int) RETURNS varchar BEGIN RETURN json_object('a': begin); END SELECT f(4)",
+                "SELECT function, count(*) returns, begin FROM t",
                 "SELECT function, count(*) returns, 1 FROM t",
                 "SELECT begin, returns FROM t"
             })
