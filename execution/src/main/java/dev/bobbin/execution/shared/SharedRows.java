@@ -3,6 +3,7 @@ package dev.bobbin.execution.shared;
 import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
@@ -144,7 +145,21 @@ public final class SharedRows {
 
     /** An array that exceeds this input's limit is an overflow of the input, and not a failure of the task. */
     private <T> T callWithSizeLimit(Supplier<T> allocation) {
-        return new ThreadControl(() -> {}, this::checkSize).call(allocation);
+        return new ThreadControl(() -> {}, this::checkSize).call(() -> callWithColumnLimit(allocation));
+    }
+
+    /** So is a column that is too large for one vector. */
+    static <T> T callWithColumnLimit(Supplier<T> allocation) {
+        try {
+            return allocation.get();
+        } catch (BobbinException e) {
+            throw e.getFailure().hasCode(StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES)
+                    ? new BobbinException(
+                            StageErrorCode.EXCEEDED_SHARED_MEMORY_LIMIT,
+                            e.getFailure().message(),
+                            e)
+                    : e;
+        }
     }
 
     private void checkSize(long sizeBytes) {
