@@ -17,7 +17,7 @@ public final class HttpConfig {
             "1MB",
             "Limit on the headers of a request or response, which include prepared statements.");
     public static final ConfigKey<Long> MAX_BODY_SIZE =
-            ConfigKey.ofSize("http.max-body-size", "2MB", "Limit on a request body, and therefore on SQL text.");
+            ConfigKey.ofSize("http.max-body-size", "4MB", "Limit on a request body, and therefore on SQL text.");
     public static final ConfigKey<Duration> REQUEST_READ_TIMEOUT = ConfigKey.ofDuration(
             "http.request-read-timeout", "30s", "Time in which a client must send a whole request body.");
     public static final ConfigKey<Duration> IDLE_TIMEOUT = ConfigKey.ofDuration(

@@ -18,8 +18,8 @@ public final class NodeConfig {
             ConfigKey.ofString("node.bind-address", "127.0.0.1", "Address that this node listens on.");
     public static final ConfigKey<Integer> RPC_PORT =
             ConfigKey.ofInteger("node.rpc-port", null, 0, "Port for internal messages (coordinators and spool nodes).");
-    public static final ConfigKey<Integer> HTTP_PORT =
-            ConfigKey.ofInteger("node.http-port", null, 0, "HTTP port (gateways and coordinators).");
+    public static final ConfigKey<Integer> HTTP_PORT = ConfigKey.ofInteger(
+            "node.http-port", null, 0, "HTTP port. Workers and spool nodes use it only for monitoring.");
     public static final ConfigKey<Path> DATA_DIRECTORY =
             ConfigKey.ofPath("node.data-directory", null, "Directory that only this node writes to.");
     public static final ConfigKey<String> COORDINATORS = ConfigKey.ofString(
