@@ -94,7 +94,6 @@ class KnownStatementIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("explain-depends-on-hidden-rows")
     void joinOrderInExplainDoesNotDependOnHiddenRows() {
         executeAsOwner("CREATE SCHEMA private");
         executeAsOwner("CREATE TABLE private.staff AS SELECT 1 id, 'Sales' dept");

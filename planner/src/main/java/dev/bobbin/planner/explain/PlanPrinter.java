@@ -48,12 +48,10 @@ public final class PlanPrinter {
     private record Description(String text, List<String> names) {}
 
     private final Function<PlanNode, String> annotations;
-    private final boolean withEstimates;
     private final List<String> lines = new ArrayList<>();
     private final Map<String, Integer> nameCounts = new HashMap<>();
 
-    private PlanPrinter(Function<PlanNode, String> annotations, boolean withEstimates) {
-        this.withEstimates = withEstimates;
+    private PlanPrinter(Function<PlanNode, String> annotations) {
         this.annotations = annotations;
     }
 
@@ -63,11 +61,7 @@ public final class PlanPrinter {
 
     /** Appends the result of {@code annotations} to each node's line. */
     public static String print(PlanNode root, Function<PlanNode, String> annotations) {
-        return new PlanPrinter(annotations, true).printTree(root);
-    }
-
-    public static String printWithoutEstimates(PlanNode root) {
-        return new PlanPrinter(_ -> "", false).printTree(root);
+        return new PlanPrinter(annotations).printTree(root);
     }
 
     private String printTree(PlanNode root) {
@@ -265,7 +259,7 @@ public final class PlanPrinter {
                 .collect(joining(", ", "[", "]"));
     }
 
-    private String printEstimate(double rowCount) {
-        return withEstimates ? String.format(Locale.ROOT, " (about %,.0f rows)", rowCount) : "";
+    private static String printEstimate(double rowCount) {
+        return String.format(Locale.ROOT, " (about %,.0f rows)", rowCount);
     }
 }

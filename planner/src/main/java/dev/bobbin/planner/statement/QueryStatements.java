@@ -34,6 +34,7 @@ import io.trino.sql.tree.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 
 /** Plans queries and EXPLAIN. */
 final class QueryStatements {
@@ -77,8 +78,7 @@ final class QueryStatements {
             return new Rows(List.of(new Column("Valid", SimpleType.BOOLEAN)), List.of(List.of(Value.of(true))));
         }
         PlannedStatement planned = change.orElseGet(() -> optimizeQuery(getQuery(target), target.context(), false));
-        // Estimates come from samples, which have the rows that a view hides too.
-        return createPlanRows(describePlan(planned, target.context().getPrivilegedReadCount() == 0));
+        return createPlanRows(describePlan(planned, target.context()));
     }
 
     private static Rows createPlanRows(String text) {
@@ -108,19 +108,27 @@ final class QueryStatements {
                 planned, new PlannedStatement.Query(files.plan(), files.tables(), true, files.readsHiddenRows()));
     }
 
-    private static String describePlan(PlannedStatement planned, boolean withEstimates) {
+    private static String describePlan(PlannedStatement planned, AnalysisContext context) {
         return switch (planned) {
             case PlannedStatement.Query query ->
-                withEstimates
+                context.getPrivilegedReadCount() == 0
                         ? PlanPrinter.print(query.plan().root())
-                        : PlanPrinter.printWithoutEstimates(query.plan().root());
+                        : describeTables(context);
             case PlannedStatement.Write write ->
                 describeCommit(write.change()) + "\n"
-                        + describePlan(write.files(), withEstimates).indent(2).stripTrailing();
+                        + describePlan(write.files(), context).indent(2).stripTrailing();
             case PlannedStatement.Change(PlannedChange change) -> describeCommit(change);
             case PlannedStatement.NoChange none -> none.updateType() + " with nothing to change";
             default -> throw new IllegalArgumentException("Not a query or a change: " + planned);
         };
+    }
+
+    /** The optimizer decides by statistics and samples, which have the rows that a view hides too. */
+    private static String describeTables(AnalysisContext context) {
+        return context.listTableNames().stream()
+                .map(name -> "\n  Scan " + name)
+                .collect(Collectors.joining(
+                        "", "Query (its plan needs read access to the tables behind each view)", ""));
     }
 
     private static String describeCommit(PlannedChange change) {

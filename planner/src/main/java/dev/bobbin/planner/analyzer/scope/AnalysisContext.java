@@ -91,6 +91,15 @@ public final class AnalysisContext {
         return !source.equals(target) && source.equals(explicitCastSources.get(target));
     }
 
+    /** Returns the tables that the statement and its views name. */
+    public List<TableName> listTableNames() {
+        return tables.entrySet().stream()
+                .filter(entry -> entry.getValue().isPresent())
+                .map(entry -> entry.getKey().name())
+                .distinct()
+                .toList();
+    }
+
     public TableResolver getResolver() {
         return names.resolver();
     }
