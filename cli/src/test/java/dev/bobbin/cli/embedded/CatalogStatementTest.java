@@ -13,7 +13,6 @@ import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.planner.statement.PlannedStatement;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The known issues of commits and of views that hide rows. */
-class KnownStatementIssuesTest {
+class CatalogStatementTest {
     private static final String RULES = """
             {"rules": [{"user": "owner", "access": "write"}, {"schema": "open", "access": "read"}]}""";
 
@@ -61,7 +60,6 @@ class KnownStatementIssuesTest {
 
     /** The two names of partition fields are equal in Avro. The statement may succeed, or fail without a retry. */
     @Test
-    @ExpectedFailure("commit-repeats-permanent-error")
     void collidingPartitionNamesCauseNoRetry() {
         String sql = "CREATE TABLE t WITH (partitioning = ARRAY['\"a b\"', 'a_x20b']) AS SELECT 1 \"a b\", 2 a_x20b";
         assertThat(Optional.ofNullable(catchThrowable(() -> executeAsOwner(sql)))
@@ -72,7 +70,6 @@ class KnownStatementIssuesTest {
 
     /** After its permit, a leader repeats every commit that throws. */
     @Test
-    @ExpectedFailure("commit-repeats-permanent-error")
     void damagedManifestOfAnExpiredSnapshotHidesNoOutcome() throws IOException {
         executeAsOwner("CREATE TABLE t AS SELECT 1 id");
         Path manifest;
