@@ -15,6 +15,7 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.storage.StorageErrors;
 import dev.bobbin.core.error.BobbinException;
 import java.time.Duration;
 import java.time.Instant;
@@ -408,6 +409,9 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         try {
             return storage.listAllFiles(directory);
         } catch (BobbinException e) {
+            if (e.getFailure().retryable() && !StorageErrors.isAccessDenied(e)) {
+                throw e;
+            }
             LOG.warn("Deleting only the files in {} that its metadata refers to: {}", directory, e.getMessage());
             return Map.of();
         }

@@ -4,8 +4,10 @@ import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.TestPredicates;
@@ -21,6 +23,7 @@ import dev.bobbin.connectors.iceberg.metastore.NamedTable;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
@@ -29,7 +32,9 @@ import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -190,6 +195,27 @@ class FileOwnershipTest extends CatalogFixture {
                     .hasSize(1);
         }
         assertThat(data).exists();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void dropGoesWithoutAListingOnlyIfItIsDenied(boolean isDenied) throws IOException {
+        assumeTrue(type.equals("iceberg-jdbc"), "The guard is the same for all types");
+        String location = getMetadata("t").metadataFileLocation();
+        first.commit(first.prepareDrop("t"), LEADER);
+        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            if (method.getName().equals("listAllFiles")) {
+                throw FileStorage.createError(
+                        "list", "directory", isDenied ? new AccessDeniedException("directory") : new EOFException());
+            }
+            return method.invoke(new LocalStorage(), arguments);
+        });
+
+        Throwable failure = catchThrowable(
+                () -> new DeletionGuard(openJdbcMetastore(), storage, List::of).purgeTable(location, null));
+
+        assertThat(failure == null).isEqualTo(isDenied);
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(isDenied ? 0 : 4);
     }
 
     private Metastore openJdbcMetastore() {

@@ -45,6 +45,8 @@ public final class ChangeCommitter {
 
     private static final long LEASE_WAIT_CHECK_INTERVAL_MILLIS = 1000;
 
+    private static final long PRIORITY_CHECK_INTERVAL_MILLIS = 100;
+
     private static final class Commit {
         final Query query;
         /** Fails when this leader can grant no more permits, so that no thread waits for one. */
@@ -67,6 +69,7 @@ public final class ChangeCommitter {
     private final LeaderContext context;
     private final CatalogChanges catalogs;
     private final CommitGate gate;
+    private final CommitPriorities priorities;
     private final Function<Query, CompletableFuture<QueryFinished>> runDescriber;
     private final Map<QueryId, Commit> commits = new LinkedHashMap<>();
 
@@ -80,9 +83,11 @@ public final class ChangeCommitter {
         this.context = context;
         this.catalogs = catalogs;
         this.gate = gate;
+        priorities = new CommitPriorities(getMaxPriorityMillis());
     }
 
     public void onQueryChanged(Query query) {
+        priorities.onQueryChanged(query, context.getMillis());
         if (query.hasEnded()) {
             Commit ended = commits.remove(query.getId());
             if (ended != null) {
@@ -93,7 +98,7 @@ public final class ChangeCommitter {
             commits.put(query.getId(), commit);
             commit.deadlineMillis = context.getMillis() + getRemainingMillis(query);
             context.schedule(query.getId(), getRemainingMillis(query), () -> checkDeadline(commit));
-            callCatalog(commit);
+            callCatalogAfterPriority(commit, context.getMillis() + getMaxPriorityMillis());
         }
     }
 
@@ -124,6 +129,26 @@ public final class ChangeCommitter {
             context.schedule(queryId, delayMillis, () -> checkDeadline(commit));
         } else {
             onTimeout(queryId);
+        }
+    }
+
+    private long getMaxPriorityMillis() {
+        return context.getSettings().commitTimeoutMillis() / 4;
+    }
+
+    /** @param latestMillis ends the wait even if one priority has followed another */
+    private void callCatalogAfterPriority(Commit commit, long latestMillis) {
+        Query query = commit.query;
+        if (!query.hasEnded()
+                && context.getMillis() < latestMillis
+                && priorities.mustWait(
+                        query.getId(), getChange(query).plan().handle().target(), context.getMillis())) {
+            context.schedule(
+                    query.getId(),
+                    PRIORITY_CHECK_INTERVAL_MILLIS,
+                    () -> callCatalogAfterPriority(commit, latestMillis));
+        } else {
+            callCatalog(commit);
         }
     }
 
