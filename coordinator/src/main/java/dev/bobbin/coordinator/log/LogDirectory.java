@@ -84,15 +84,15 @@ public record LogDirectory(Path root) {
                         .splitToStream(line)
                         .mapToLong(Long::parseLong)
                         .toArray())
-                .map(fields -> new Recovery(fields[0], fields[1], fields[2]))
+                .map(fields -> new Recovery(fields[0], fields[1], fields[2], fields[3]))
                 .toList();
     }
 
     void writeRecoveries(List<Recovery> recoveries) throws IOException {
         getRecoveriesFile()
                 .write(recoveries.stream()
-                        .map(recovery ->
-                                Joiner.on(' ').join(recovery.logId(), recovery.lastTerm(), recovery.lastIndex()))
+                        .map(recovery -> Joiner.on(' ')
+                                .join(recovery.logId(), recovery.newLogId(), recovery.lastTerm(), recovery.lastIndex()))
                         .collect(Collectors.joining("\n")));
     }
 

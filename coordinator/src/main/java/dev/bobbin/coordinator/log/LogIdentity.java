@@ -2,13 +2,14 @@ package dev.bobbin.coordinator.log;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The ID of this member's log: the time of its first committed entry, plus one for each recovery. A cluster that is emptied gets a new one, and Raft calls between
+ * The ID of this member's log: the time of its first committed entry, or of its latest recovery. A cluster that is emptied gets a new one, and Raft calls between
  * members with different IDs are refused, since their terms and indexes cannot be compared.
  */
 final class LogIdentity {
@@ -57,23 +58,32 @@ final class LogIdentity {
         }
     }
 
-    /** Increments the ID if it is that of {@code recovery}, since the log may then diverge from the missing member's. */
+    /** Takes the new ID of {@code recovery} if this member has its old ID or none, since the log may then diverge from the missing member's. */
     synchronized void advanceLogId(Recovery recovery) throws IOException {
-        if (logId == recovery.logId()) {
+        if (logId == recovery.logId() || logId == NONE) {
             addRecoveries(List.of(recovery));
-            directory.writeLogId(clusterId, memberIndex, recovery.logId() + 1);
-            logId = recovery.logId() + 1;
+            directory.writeLogId(clusterId, memberIndex, recovery.newLogId());
+            logId = recovery.newLogId();
         }
     }
 
-    /** Returns the known recoveries in the order of their log IDs. */
+    /** Returns the recoveries that have led to this member's log ID, the earliest first. */
     List<Recovery> getRecoveries() {
-        return recoveries;
+        List<Recovery> ancestors = new ArrayList<>();
+        long descendantId = logId;
+        for (Recovery recovery : recoveries.reversed()) {
+            if (recovery.newLogId() == descendantId) {
+                ancestors.addFirst(recovery);
+                descendantId = recovery.logId();
+            }
+        }
+        return ancestors;
     }
 
     synchronized void addRecoveries(List<Recovery> added) throws IOException {
         Map<Long, Recovery> byLogId = new TreeMap<>();
-        Stream.concat(recoveries.stream(), added.stream()).forEach(recovery -> byLogId.put(recovery.logId(), recovery));
+        Stream.concat(recoveries.stream(), added.stream())
+                .forEach(recovery -> byLogId.put(recovery.newLogId(), recovery));
         List<Recovery> merged = List.copyOf(byLogId.values());
         if (!merged.equals(recoveries)) {
             directory.writeRecoveries(merged);

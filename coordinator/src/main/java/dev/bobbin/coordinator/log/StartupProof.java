@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,9 +120,11 @@ final class StartupProof {
         while (true) {
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
             updatePeerStates(peers, elapsed.compareTo(LEADER_CONFIRMATION_DELAY) > 0);
-            for (MemberState peer : peers.values()) {
-                followRecoveries(self, peer);
-            }
+            followRecoveries(
+                    self,
+                    peers.values().stream()
+                            .max(Comparator.comparingLong(MemberState::logId))
+                            .orElse(MemberState.EMPTY));
             openedNanos = System.nanoTime();
             Optional<VoteGate> created =
                     VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), peerCount, false);
@@ -156,7 +158,7 @@ final class StartupProof {
         for (MemberState self = ownState.get(); !current.allowsLog(self.getLastEntry()); self = ownState.get()) {
             updatePeerStates(peers, false);
             current = VoteGate.create(self, peers.values(), peerCount, false)
-                    .map(current::withEarlierLastEntry)
+                    .map(current::withLowerBounds)
                     .orElse(current);
             gate = current;
             Map<RaftPeerId, MemberState> connectedPeers = new HashMap<>(peers);
@@ -207,7 +209,7 @@ final class StartupProof {
     /** A log that is not more recent than the one that a recovery kept has not diverged from it, and so takes the new ID. */
     private void followRecoveries(MemberState self, MemberState peer) throws IOException {
         for (Recovery recovery : peer.recoveries()) {
-            if (recovery.logId() < peer.logId() && recovery.coversLog(self.getLastEntry())) {
+            if (recovery.logId() == identity.getLogId() && recovery.coversLog(self.getLastEntry())) {
                 identity.advanceLogId(recovery);
             }
         }
@@ -216,12 +218,13 @@ final class StartupProof {
     /** If a member is missing, the others continue under a new log ID, so that its log cannot replace theirs when it returns. */
     private Optional<VoteGate> recoverLog(MemberState self, Map<RaftPeerId, MemberState> peers) throws IOException {
         boolean memberMissing = peers.size() < peerCount;
-        long ownLogId = identity.getLogId();
-        if (memberMissing
-                && ownLogId != LogIdentity.NONE
-                && peers.values().stream().anyMatch(peer -> peer.logId() == ownLogId + 1)) {
-            // An earlier attempt has advanced only the peer, for a shorter log. No other log is known to be covered.
-            identity.advanceLogId(new Recovery(ownLogId, 0, -1));
+        for (Recovery recovery : identity.getRecoveries()) {
+            // An interrupted attempt may have advanced only this member.
+            peers.forEach((peerId, peer) -> {
+                if (peer.logId() == recovery.logId() && recovery.coversLog(peer.getLastEntry())) {
+                    var _ = advancePeer(peerId, recovery);
+                }
+            });
         }
         Optional<VoteGate> created =
                 VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), peerCount, true);
@@ -229,19 +232,32 @@ final class StartupProof {
         if (!memberMissing || logId == LogIdentity.NONE) {
             return created;
         }
-        TermIndex lastEntry = created.orElseThrow().lastEntry();
-        Recovery recovery = new Recovery(logId, lastEntry.getTerm(), lastEntry.getIndex());
-        for (RaftPeerId peerId : peers.keySet()) {
-            try {
-                var _ = links.call(peerId, new RaftMessage.AdvanceLogId(recovery), MemberState.class, PROBE_TIMEOUT);
-            } catch (IOException e) {
-                LOG.debug("Cannot advance the log ID of {}: {}", peerId, e.getMessage());
+        Recovery recovery = Recovery.create(logId, created.orElseThrow().lastEntry());
+        // In the order of the members, so that the first one decides between two concurrent recoveries.
+        for (int index = 0; index <= peerCount; index++) {
+            RaftPeerId memberId = Members.getPeerId(index);
+            if (index == memberIndex) {
+                identity.advanceLogId(recovery);
+                if (identity.getLogId() != recovery.newLogId()) {
+                    return Optional.empty();
+                }
+            } else if (peers.containsKey(memberId) && !advancePeer(memberId, recovery)) {
                 return Optional.empty();
             }
         }
-        identity.adoptLogId(logId);
-        identity.advanceLogId(recovery);
         return created;
+    }
+
+    /** Returns whether the peer now has the new ID of {@code recovery}. */
+    private boolean advancePeer(RaftPeerId peerId, Recovery recovery) {
+        try {
+            return links.call(peerId, new RaftMessage.AdvanceLogId(recovery), MemberState.class, PROBE_TIMEOUT)
+                            .logId()
+                    == recovery.newLogId();
+        } catch (IOException e) {
+            LOG.debug("Cannot advance the log ID of {}: {}", peerId, e.getMessage());
+            return false;
+        }
     }
 
     /** Deletes a recovery request that this member does not need, since it would disable the comparison after its next start. */

@@ -95,9 +95,10 @@ record VoteGate(long logId, long term, TermIndex lastEntry) {
         return lastEntry.getIndex() < 0 || candidateLastEntry.compareTo(lastEntry) >= 0;
     }
 
-    /** Each gate from states that were reported after the start bounds the lost entries, so the lower bound suffices. */
-    VoteGate withEarlierLastEntry(VoteGate other) {
-        return allowsLog(other.lastEntry) ? this : new VoteGate(logId, term, other.lastEntry);
+    /** Each gate from states that were reported after the start bounds the lost votes and entries, so the lower bounds suffice. */
+    VoteGate withLowerBounds(VoteGate other) {
+        return new VoteGate(
+                logId, Math.min(term, other.term), allowsLog(other.lastEntry) ? lastEntry : other.lastEntry);
     }
 
     boolean allowsLeader(long leaderTerm) {

@@ -335,6 +335,21 @@ class RaftLogTest {
     }
 
     @Test
+    void memberOfAnEarlierRecoveryOfTheSameLogGivesUpItsLog() throws IOException {
+        cluster.stop(0, 1, 2);
+        recoverMembers(0, 1);
+        cluster.commitName("lost");
+        cluster.stop(0, 1);
+        cluster.wipe(1);
+        recoverMembers(2, 1);
+        cluster.commitName("acknowledged");
+
+        cluster.start(0);
+        awaitReplacedLog(0, "acknowledged");
+        assertThat(cluster.getMember(0).getNames()).containsOnly("first", "acknowledged");
+    }
+
+    @Test
     void twoDivergedDisksFromBeforeARecoveryDoNotReplaceTheRecoveredLog() throws Exception {
         Path backup = directory.resolve("backup");
         cluster.stop(1);
@@ -390,6 +405,17 @@ class RaftLogTest {
 
         Files.writeString(marker.path(), "log format 1, cluster c1, member 0\n");
         assertThatThrownBy(() -> logDirectory.claim("c1", 0)).hasMessageContaining("log version 1, expected");
+    }
+
+    /** Starts the members, and runs the recovery command on each in turn. */
+    private void recoverMembers(int... indexes) throws IOException {
+        cluster.start(indexes);
+        for (int index : indexes) {
+            LogDirectory.from(cluster.createConfiguration(index)).requestRecovery();
+            waitUntil(
+                    "member " + index + " can vote",
+                    () -> cluster.getMember(index).log.findProblem().isEmpty());
+        }
     }
 
     /** Leaves only member 1 with the recovered log, which has the name "acknowledged". */
