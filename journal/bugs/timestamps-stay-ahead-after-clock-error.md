@@ -1,8 +1,10 @@
-# Timestamps stay ahead after a leader's clock error (open)
+# Timestamps stayed ahead after a leader's clock error
 
 - **Found by:** A reader of the code.
-- **Symptom:** After a leader's clock was an hour ahead, every timestamp stays ahead, for 20 times the error.
-- **Cause:** `ClusterClock` never runs backward, and catches up at 95% of real time.
-- **Fix:** None was attempted. Deadlines, retention and durations all subtract logged times, so a backward step has to shift every stored time, and the gateways' listing of ended queries relies on monotonic time too.
-- **Cost:** None.
-- **Test:** `QueryReportTest.timestampsRecoverAfterALeaderClockIsCorrected`, an expected failure.
+- **Symptom:** After a leader's clock was an hour ahead, every timestamp stayed ahead, for 20 times the error.
+- **Cause:** `ClusterClock` followed every step forward, never runs backward, and catches up at 95% of real time.
+- **Fix:** It does not follow a clock that is over 10 s ahead of both other coordinators' clocks. The listing of ended queries now uses the
+  same clock as their timestamps. An error that two coordinators share, or that of a single coordinator, is still followed.
+- **Failed attempts:** A step backward was rejected in design, since timestamps must not run backward.
+- **Cost:** One request a second to each other coordinator.
+- **Test:** `QueryReportTest.timestampsRecoverAfterALeaderClockIsCorrected` and `stepOfAllClocksChangesTheTimestampsButNoTimeLimit`.

@@ -49,6 +49,12 @@ public interface QueryService {
     /** Counts as a client request, which postpones the query's abandonment or expiry. */
     void touch(QueryId queryId);
 
+    /** Notes that a gateway reaches this coordinator, whether or not it leads. */
+    void recordGatewayProbe();
+
+    /** Returns the present time of the clock that timestamps queries. */
+    CompletableFuture<Long> getEpochMillis();
+
     /** Logs that a further client reads the query's result.  */
     CompletableFuture<QueryStatus> openReader(QueryId queryId, long readerId);
 

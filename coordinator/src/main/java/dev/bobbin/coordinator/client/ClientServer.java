@@ -47,7 +47,7 @@ public final class ClientServer implements AutoCloseable {
         routes.add("DELETE", StatementResponse.PAGE_PATH, guard.apply(statements::cancel));
         routes.add("HEAD", StatementResponse.STATEMENT_PATH, guard.apply(_ -> HttpReply.ofStatus(HttpStatus.OK_200)));
         routes.add("GET", ServerInfo.PATH, _ -> HttpReply.ofJson(ServerInfo.CURRENT));
-        routes.add("GET", CoordinatorPaths.CLUSTER, guard.apply(_ -> status.getCluster()));
+        routes.add("GET", CoordinatorPaths.CLUSTER, guard.apply(status::getCluster));
         routes.add("GET", CoordinatorPaths.QUERIES, guard.apply(status::listQueries));
         routes.add("GET", queryPath, guard.apply(status::getQuery));
         routes.add("DELETE", queryPath, guard.apply(status::killQuery));

@@ -18,6 +18,7 @@ import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.CommitLeaseToken;
+import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QueryListing;
 import dev.bobbin.http.protocol.QuerySummary;
@@ -59,7 +60,10 @@ final class StatusEndpoints {
         this.openResults = openResults;
     }
 
-    HttpReply getCluster() throws InterruptedException {
+    HttpReply getCluster(HttpCall call) throws InterruptedException {
+        if (call.findQueryParameter(CoordinatorPaths.GATEWAY_PROBE_PARAMETER).isPresent()) {
+            service.recordGatewayProbe();
+        }
         return HttpReply.ofJson(ServiceCalls.await(service.getClusterStatus()));
     }
 
@@ -78,7 +82,7 @@ final class StatusEndpoints {
         long endedSince = call.getLongQueryParameter("endedSince", 0);
         long pageBytes = call.getLongQueryParameter("pageBytes", Long.MAX_VALUE);
         String after = call.findQueryParameter("after").orElse("");
-        long now = System.currentTimeMillis();
+        long now = ServiceCalls.await(service.getEpochMillis());
         boolean draining = ServiceCalls.await(service.isClusterDraining());
         List<QueryStatus> statuses = ServiceCalls.await(service.listQueries());
         List<QuerySummary> queries = statuses.stream()

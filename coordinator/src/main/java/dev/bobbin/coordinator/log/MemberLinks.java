@@ -16,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.RaftPeerId;
 
 /** The connections to the other coordinators. */
@@ -39,6 +41,9 @@ final class MemberLinks implements AutoCloseable {
     private final Map<RaftPeerId, ReconnectingClient<RaftMessage>> clients = new LinkedHashMap<>();
     private final Map<RaftPeerId, Description> descriptions = new ConcurrentHashMap<>();
 
+    /** Each peer's wall clock minus this process's monotonic clock. A delayed response only lowers it. */
+    private final Map<RaftPeerId, Long> clockOffsetsMillis = new ConcurrentHashMap<>();
+
     MemberLinks(Members members, RpcTransport transport) {
         for (int index : members.getOtherIndexes()) {
             RaftPeerId peerId = Members.getPeerId(index);
@@ -59,6 +64,17 @@ final class MemberLinks implements AutoCloseable {
                             peer.nodeId(), "coordinator", peer.rack(), peer.host(), state, false, 0, 0, 0, 0);
                 })
                 .toList();
+    }
+
+    void requestPeerTimes() {
+        clients.forEach(
+                (peerId, client) -> client.findConnection().ifPresent(connection -> requestTime(peerId, connection)));
+    }
+
+    OptionalLong findLatestPeerEpochMillis() {
+        return clockOffsetsMillis.values().stream()
+                .mapToLong(offsetMillis -> offsetMillis + getMonotonicMillis())
+                .max();
     }
 
     List<RaftPeerId> getConnectedPeerIds() {
@@ -91,10 +107,21 @@ final class MemberLinks implements AutoCloseable {
         clients.values().forEach(ReconnectingClient::close);
     }
 
+    private void requestTime(RaftPeerId peerId, Connection<RaftMessage> connection) {
+        var _ = connection
+                .request(new RaftMessage.GetTime(), RaftMessage.Time.class, REQUEST_TIMEOUT)
+                .thenAccept(time -> clockOffsetsMillis.put(peerId, time.epochMillis() - getMonotonicMillis()));
+    }
+
+    private static long getMonotonicMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
     private MessageHandler<RaftMessage> createHandler(RaftPeerId peerId) {
         return new MessageHandler<>() {
             @Override
             public void onOpen(Connection<RaftMessage> connection) {
+                requestTime(peerId, connection);
                 // If the request fails, the previous description stays until the next connection.
                 var _ = connection
                         .request(new RaftMessage.Describe(), Description.class, REQUEST_TIMEOUT)

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -56,6 +57,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftLog.class);
     private static final long ROLE_CHECK_INTERVAL_MILLIS = 100;
     private static final long DIRECTORY_CHECK_INTERVAL_MILLIS = 200;
+    private static final long TIME_REQUEST_INTERVAL_MILLIS = 1000;
     private static final long LEADERSHIP_CONFIRMATION_TIMEOUT_MILLIS = 500;
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration SHUTDOWN_TRANSFER_TIMEOUT = Duration.ofSeconds(5);
@@ -186,6 +188,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 0,
                 LeaderStallMonitor.CHECK_INTERVAL_MILLIS,
                 MILLISECONDS);
+        var _ = progressExecutor.scheduleWithFixedDelay(
+                links::requestPeerTimes, 0, TIME_REQUEST_INTERVAL_MILLIS, MILLISECONDS);
         var _ = roleExecutor.scheduleWithFixedDelay(
                 () -> {
                     checkRole();
@@ -227,6 +231,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     @Override
     public void stepDown() {
         roleExecutor.execute(() -> abandonTerm(leadingTerm));
+    }
+
+    @Override
+    public OptionalLong findLatestPeerEpochMillis() {
+        return links.findLatestPeerEpochMillis();
     }
 
     @Override
@@ -324,6 +333,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             incoming.reply(
                     switch (incoming.message()) {
                         case RaftMessage.Describe _ -> description;
+                        case RaftMessage.GetTime _ -> new RaftMessage.Time(System.currentTimeMillis());
                         case RaftMessage.GetCandidacy _ ->
                             new RaftMessage.Candidacy(
                                     proof.isProven(),
@@ -344,6 +354,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                                 RaftMessage.Description _,
                                 RaftMessage.Candidacy _,
                                 RaftMessage.LeaderContact _,
+                                RaftMessage.Time _,
                                 MemberState _ -> throw new IOException("Expected a request");
                     });
         } catch (IOException | RuntimeException e) {

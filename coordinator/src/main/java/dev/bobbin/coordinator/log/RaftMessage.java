@@ -37,6 +37,10 @@ sealed interface RaftMessage {
     /** @param connected whether the member leads, or its leader's connection to it is open */
     record LeaderContact(boolean connected) implements RaftMessage {}
 
+    record GetTime() implements RaftMessage {}
+
+    record Time(long epochMillis) implements RaftMessage {}
+
     record GetCandidacy() implements RaftMessage {}
 
     /** The state by which a leader chooses the target of a leadership transfer. */

@@ -24,6 +24,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -67,7 +68,8 @@ public final class ReplicatedCoordinator implements AutoCloseable {
         this.metrics = new CoordinatorMetrics(registry, scheduler);
         RaftLog raftLog = new RaftLog(configuration, transport, new Listener());
         this.log = raftLog;
-        this.coordinator = new Coordinator(settings, scheduler, new TimedLog(), planning, catalogChanges);
+        this.coordinator =
+                new Coordinator(settings, scheduler, new TimedLog(), planning, catalogChanges, spoolClient::pingNode);
         QueryService service = new SchedulerQueryService(
                 coordinator,
                 scheduler,
@@ -133,6 +135,11 @@ public final class ReplicatedCoordinator implements AutoCloseable {
         @Override
         public List<NodeStatus> describePeers() {
             return log.describePeers();
+        }
+
+        @Override
+        public OptionalLong findLatestPeerEpochMillis() {
+            return log.findLatestPeerEpochMillis();
         }
 
         @Override

@@ -111,6 +111,16 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
+    public void recordGatewayProbe() {
+        scheduler.execute(coordinator::onGatewayProbe);
+    }
+
+    @Override
+    public CompletableFuture<Long> getEpochMillis() {
+        return callLeader(_ -> CompletableFuture.completedFuture(coordinator.getEpochMillis()));
+    }
+
+    @Override
     public void touch(QueryId queryId) {
         notifyLeader(requests -> requests.touch(queryId));
     }

@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.scheduler;
 import dev.bobbin.coordinator.api.NodeStatus;
 import dev.bobbin.coordinator.state.LogEntry;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 
 /** The consensus log, which reports to {@link Coordinator}. Its methods do not block. */
@@ -18,4 +19,7 @@ public interface ReplicatedLog {
 
     /** Returns the other coordinators, for status reports. */
     List<NodeStatus> describePeers();
+
+    /** Returns an estimate of the wall clock of the other coordinator that is furthest ahead, or empty if none has answered yet. */
+    OptionalLong findLatestPeerEpochMillis();
 }

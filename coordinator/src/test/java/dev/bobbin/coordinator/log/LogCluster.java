@@ -100,7 +100,7 @@ final class LogCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Connectivity> getConnectivity() {
-            return CompletableFuture.completedFuture(new Connectivity(index, 0));
+            return CompletableFuture.completedFuture(new Connectivity(index, 0, 0, Connectivity.GatewayContact.NONE));
         }
 
         @Override

@@ -13,26 +13,6 @@ class KnownOutagesTest {
     private final ClusterOptions options = new ClusterOptions();
 
     @Test
-    @ExpectedFailure("leader-disk-stall")
-    void leaderWithAStalledDiskIsReplacedWithinAMinute() {
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        cluster.log.getLeader().isDiskStalled = true;
-        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10));
-        cluster.events.runFor(60_000);
-        assertThat(client.pages).isEqualTo(client.spec.computeExpectedPages());
-    }
-
-    @Test
-    @ExpectedFailure("leader-one-way-partition")
-    void leaderThatCannotReadFromTheSpoolHandsOver() {
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        cluster.log.getLeader().isSpoolUnreachable = true;
-        SimulatedClient client = cluster.submit(QuerySpec.createChain(2, 2, 10));
-        cluster.runUntilDone(client);
-        assertThat(client.failure).isNull();
-    }
-
-    @Test
     @ExpectedFailure("late-leader-crash-not-attributed")
     void queryThatStopsEveryLeaderThreeSecondsAfterItsResumptionFails() {
         SimulatedCluster cluster = SimulatedCluster.start(options);

@@ -3,7 +3,7 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.api.QueryDetails;
-import dev.bobbin.testing.ExpectedFailure;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class QueryReportTest {
@@ -31,7 +31,6 @@ class QueryReportTest {
     }
 
     @Test
-    @ExpectedFailure("timestamps-stay-ahead-after-clock-error")
     void timestampsRecoverAfterALeaderClockIsCorrected() {
         long startMillis = cluster.events.getMillis();
         long startEpochMillis = measureCreationTime();
@@ -43,6 +42,18 @@ class QueryReportTest {
 
         long expectedEpochMillis = startEpochMillis + cluster.events.getMillis() - startMillis;
         assertThat(measureCreationTime()).isLessThan(expectedEpochMillis + 60_000);
+    }
+
+    @Test
+    void stepOfAllClocksChangesTheTimestampsButNoTimeLimit() {
+        SimulatedClient running = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
+        long startEpochMillis = measureCreationTime();
+        long stepMillis = Duration.ofDays(365).toMillis();
+        cluster.coordinators.forEach(member -> member.clockSkewMillis += stepMillis);
+        assertThat(measureCreationTime())
+                .isBetween(startEpochMillis + stepMillis, startEpochMillis + stepMillis + 60_000);
+        cluster.runUntilDone(running);
+        assertThat(running.failure).isNull();
     }
 
     private long measureCreationTime() {

@@ -16,10 +16,14 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.rpc.RpcErrorCode;
 import dev.bobbin.spool.SpoolControlMessage;
+import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -34,11 +38,10 @@ final class SimulatedCoordinator extends SimulatedProcess {
     boolean steppedDown;
     long clockSkewMillis;
 
-    /** Whether its log syncs never return. As a leader it then commits nothing, but still sends heartbeats. */
-    boolean isDiskStalled;
+    boolean isCutFromGateways;
 
-    /** Whether its own connections to the spool nodes fail, while theirs to it work. */
-    boolean isSpoolUnreachable;
+    /** The spool nodes to which its own connections fail, while theirs to it work. */
+    List<? extends SimulatedProcess> unreachableSpoolNodes = List.of();
 
     /** If positive, the clock throws at this read among those made on behalf of a query. */
     int clockReadsUntilException;
@@ -65,7 +68,8 @@ final class SimulatedCoordinator extends SimulatedProcess {
                 new SimulatedEnvironment(),
                 new LogAdapter(),
                 new SimulatedPlanning(this),
-                new SimulatedChanges(this));
+                new SimulatedChanges(this),
+                this::pingSpoolNode);
         electedTerm = -1;
         diverged = false;
         appliedCount = snapshotCount;
@@ -73,6 +77,9 @@ final class SimulatedCoordinator extends SimulatedProcess {
             coordinator.onSnapshotInstalled(RecordCodec.decode(snapshot, ClusterState.Snapshot.class));
         }
         repeat(ROLE_CHECK_MILLIS, () -> {
+            if (!isCutFromGateways) {
+                coordinator.onGatewayProbe();
+            }
             if (electedTerm != -1 && (electedTerm != cluster.log.getTerm() || !cluster.log.hasMajority(this))) {
                 depose();
             }
@@ -87,7 +94,7 @@ final class SimulatedCoordinator extends SimulatedProcess {
 
     @Override
     boolean canReach(SimulatedProcess other) {
-        return super.canReach(other) && !(isSpoolUnreachable && other instanceof SimulatedSpoolNode);
+        return super.canReach(other) && !unreachableSpoolNodes.contains(other);
     }
 
     void takeSnapshot() {
@@ -160,6 +167,16 @@ final class SimulatedCoordinator extends SimulatedProcess {
         }
     }
 
+    private CompletableFuture<?> pingSpoolNode(SpoolEndpoint endpoint) {
+        return cluster.spoolNodes.stream().anyMatch(node -> node.id.equals(endpoint.nodeId()) && canReach(node))
+                ? CompletableFuture.completedFuture(true)
+                : CompletableFuture.failedFuture(new IOException("Unreachable"));
+    }
+
+    private long getWallMillis() {
+        return EPOCH_MILLIS + clockSkewMillis + events.getMillis();
+    }
+
     private void depose() {
         electedTerm = -1;
         coordinator.onDeposed();
@@ -180,6 +197,14 @@ final class SimulatedCoordinator extends SimulatedProcess {
         @Override
         public List<NodeStatus> describePeers() {
             return List.of();
+        }
+
+        @Override
+        public OptionalLong findLatestPeerEpochMillis() {
+            return cluster.coordinators.stream()
+                    .filter(peer -> !peer.id.equals(id))
+                    .mapToLong(SimulatedCoordinator::getWallMillis)
+                    .max();
         }
 
         @Override
@@ -210,7 +235,7 @@ final class SimulatedCoordinator extends SimulatedProcess {
 
         @Override
         public long getEpochMillis() {
-            return EPOCH_MILLIS + clockSkewMillis + events.getMillis();
+            return getWallMillis();
         }
 
         @Override

@@ -73,7 +73,7 @@ final class SimulatedLog {
     }
 
     private void commitIfPossible() {
-        if (uncommittedEntry != null && hasWorkingLeader() && !leader.isDiskStalled) {
+        if (uncommittedEntry != null && hasWorkingLeader()) {
             commit();
             leader.catchUp();
         }

@@ -32,6 +32,8 @@ import tools.jackson.core.JacksonException;
 /** Finds a cluster's leader by probing all its coordinators, and sends requests to it. */
 public final class LeaderClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderClient.class);
+    private static final String PROBE_PATH =
+            CoordinatorPaths.CLUSTER + "?" + CoordinatorPaths.GATEWAY_PROBE_PARAMETER + "=true";
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration SERVER_ERROR_DELAY = Duration.ofMillis(200);
@@ -122,6 +124,11 @@ public final class LeaderClient implements AutoCloseable {
         Duration timeout = Collections.max(List.of(deadline.getRemaining(), MIN_REQUEST_TIMEOUT));
         OpenCall call = new OpenCall(target.uri(), client.send(target.uri(), request, timeout));
         openCalls.add(call);
+        Leader latest = leader;
+        if (latest != null && !latest.uri().equals(target.uri())) {
+            // The successor was accepted before the call was added, and so has not canceled it.
+            call.reply().cancel(false);
+        }
         try {
             HttpReply reply = call.reply().get();
             if (reply.status() != HttpStatus.SERVICE_UNAVAILABLE_503) {
@@ -166,7 +173,7 @@ public final class LeaderClient implements AutoCloseable {
     private Optional<LeaderReport> fetchReport(URI uri) throws InterruptedException {
         String problem;
         try {
-            HttpReply reply = client.send(uri, OutgoingRequest.of("GET", CoordinatorPaths.CLUSTER), PROBE_TIMEOUT)
+            HttpReply reply = client.send(uri, OutgoingRequest.of("GET", PROBE_PATH), PROBE_TIMEOUT)
                     .get();
             if (reply.status() == HttpStatus.OK_200) {
                 LeaderReport report = reply.parseJson(LeaderReport.class);

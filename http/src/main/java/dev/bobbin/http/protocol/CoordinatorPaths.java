@@ -7,5 +7,8 @@ public final class CoordinatorPaths {
     public static final String QUERIES = "/v1/query";
     public static final String NODES = "/v1/node";
 
+    /** Marks a gateway's request for {@link #CLUSTER}. A leader that gets none hands over to a standby that does. */
+    public static final String GATEWAY_PROBE_PARAMETER = "gatewayProbe";
+
     private CoordinatorPaths() {}
 }

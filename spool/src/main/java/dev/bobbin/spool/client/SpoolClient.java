@@ -73,8 +73,8 @@ public final class SpoolClient {
         return new PartitionSizeRequest(readConnections, replicaSelector, partitionCount).start(objects);
     }
 
-    /** Sends from another thread, because the caller holds the lock of a reader. */
-    private CompletableFuture<?> pingNode(SpoolEndpoint node) {
+    /** Sends from another thread, because the caller may hold the lock of a reader. */
+    public CompletableFuture<?> pingNode(SpoolEndpoint node) {
         return CompletableFuture.completedFuture(new Ping())
                 .thenComposeAsync(ping -> readConnections.request(node, ping, Ping.class), transport.getScheduler());
     }

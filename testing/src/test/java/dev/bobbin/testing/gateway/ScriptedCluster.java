@@ -204,6 +204,14 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
+        public void recordGatewayProbe() {}
+
+        @Override
+        public CompletableFuture<Long> getEpochMillis() {
+            return CompletableFuture.completedFuture(System.currentTimeMillis());
+        }
+
+        @Override
         public void touch(QueryId queryId) {
             queries.get(queryId).heartbeatReceived = true;
         }

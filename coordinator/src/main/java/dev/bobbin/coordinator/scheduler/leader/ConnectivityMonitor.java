@@ -26,7 +26,9 @@ final class ConnectivityMonitor {
         context.schedule(context.getSettings().suspicionTimeoutMillis(), this::checkConnectivity);
         Connectivity own = connectivity.get();
         boolean degraded = 2 * own.getUsableWorkerCount()
-                <= context.getState().getKnownWorkers().size();
+                        <= context.getState().getKnownWorkers().size()
+                || !own.canReadAllObjects()
+                || own.gatewayContact() == Connectivity.GatewayContact.NONE;
         if (degraded && wasDegraded) {
             log.handOverIf(peer -> peer.isMuchBetterThan(own));
         }

@@ -9,6 +9,7 @@ import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.QueryPlanning;
 import dev.bobbin.coordinator.scheduler.ReplicatedLog;
 import dev.bobbin.coordinator.scheduler.SchedulerSettings;
+import dev.bobbin.coordinator.scheduler.SpoolPinger;
 import dev.bobbin.coordinator.scheduler.term.ClusterClock;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.EntryEffects;
@@ -48,6 +49,8 @@ public final class Coordinator {
     private final CatalogChanges catalogChanges;
     private final Set<Peer<WorkerControlMessage>> workerPeers = new LinkedHashSet<>();
     private final SpoolHeartbeats spoolHeartbeats;
+    private final SpoolReachability spoolReachability;
+    private final GatewayProbes gatewayProbes = new GatewayProbes();
 
     private ClusterState state = new ClusterState();
     private long electedTerm = NOT_ELECTED;
@@ -59,13 +62,15 @@ public final class Coordinator {
             Environment environment,
             ReplicatedLog log,
             QueryPlanning planning,
-            CatalogChanges catalogChanges) {
+            CatalogChanges catalogChanges,
+            SpoolPinger spoolPinger) {
         this.settings = settings;
         this.environment = environment;
-        this.clock = new ClusterClock(environment);
+        this.clock = new ClusterClock(environment, log::findLatestPeerEpochMillis);
         this.log = log;
         this.planning = planning;
         this.catalogChanges = catalogChanges;
+        this.spoolReachability = new SpoolReachability(environment, spoolPinger);
         this.spoolHeartbeats = new SpoolHeartbeats(settings.suspicionTimeoutMillis());
     }
 
@@ -74,7 +79,21 @@ public final class Coordinator {
     }
 
     public Connectivity getConnectivity() {
-        return new Connectivity(workerPeers.size(), spoolHeartbeats.getNodeCount());
+        int unreachableCount = spoolReachability.countUnreachableNodes();
+        return new Connectivity(
+                workerPeers.size(),
+                Math.max(0, spoolHeartbeats.getNodeCount() - unreachableCount),
+                unreachableCount,
+                gatewayProbes.getContact(environment.getMillis()));
+    }
+
+    public void onGatewayProbe() {
+        gatewayProbes.recordProbe(environment.getMillis());
+    }
+
+    /** Returns the time that the leader's timestamps follow. */
+    public long getEpochMillis() {
+        return clock.getEpochMillis();
     }
 
     /** @throws NotLeaderException unless this coordinator leads and has applied the log of all earlier terms */
@@ -183,9 +202,11 @@ public final class Coordinator {
     }
 
     public void onSpoolReport(Peer<SpoolControlMessage> peer, SpoolControlMessage.Report report) {
-        if (report instanceof SpoolControlMessage.Heartbeat heartbeat
-                && !spoolHeartbeats.recordHeartbeat(peer, heartbeat, environment.getMillis())) {
-            return;
+        if (report instanceof SpoolControlMessage.Heartbeat heartbeat) {
+            if (!spoolHeartbeats.recordHeartbeat(peer, heartbeat, environment.getMillis())) {
+                return;
+            }
+            spoolReachability.onHeartbeat(peer, heartbeat.endpoint());
         }
         if (leader != null) {
             leader.getSpool().onReport(peer, report);
@@ -194,6 +215,7 @@ public final class Coordinator {
 
     public void onSpoolDisconnected(Peer<SpoolControlMessage> peer) {
         spoolHeartbeats.removeConnection(peer);
+        spoolReachability.removeConnection(peer);
         if (leader != null) {
             leader.getSpool().onDisconnect(peer);
         }

@@ -1,10 +1,13 @@
 package dev.bobbin.coordinator.scheduler.term;
 
 import dev.bobbin.coordinator.scheduler.Environment;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /**
  * The time of the log and of every timestamp that a leader reports. It never runs backward, across failovers too: it is
  * the leader's wall clock, or else continues from the last entry at a slightly lower rate until the wall clock catches up.
+ * A step forward cannot be undone, so the leader's clock is not followed while it is far ahead of all other coordinators' clocks.
  */
 public final class ClusterClock {
     private static final double RATE_WHILE_AHEAD = 0.95;
@@ -12,7 +15,10 @@ public final class ClusterClock {
     /** A smaller jump is ordinary drift between clocks. */
     private static final long MIN_STEP_MILLIS = 1000;
 
+    private static final long MAX_PEER_SKEW_MILLIS = 10_000;
+
     private final Environment environment;
+    private final Supplier<OptionalLong> latestPeerEpochMillis;
     private double epochMillis;
 
     /** The monotonic time at which {@link #epochMillis} was set. */
@@ -20,7 +26,8 @@ public final class ClusterClock {
 
     private long unloggedStepMillis;
 
-    public ClusterClock(Environment environment) {
+    public ClusterClock(Environment environment, Supplier<OptionalLong> latestPeerEpochMillis) {
+        this.latestPeerEpochMillis = latestPeerEpochMillis;
         this.environment = environment;
         followLog(0);
     }
@@ -35,7 +42,14 @@ public final class ClusterClock {
     public long getEpochMillis() {
         long nowMillis = environment.getMillis();
         long wallMillis = environment.getEpochMillis();
-        long stepMillis = wallMillis - (long) epochMillis - (nowMillis - updateMillis);
+        long continuedMillis = (long) epochMillis + nowMillis - updateMillis;
+        if (wallMillis - continuedMillis >= MIN_STEP_MILLIS) {
+            long peerMillis = latestPeerEpochMillis.get().orElse(wallMillis);
+            if (wallMillis - peerMillis > MAX_PEER_SKEW_MILLIS) {
+                wallMillis = Math.max(peerMillis, continuedMillis);
+            }
+        }
+        long stepMillis = wallMillis - continuedMillis;
         if (stepMillis >= MIN_STEP_MILLIS) {
             unloggedStepMillis += stepMillis;
         }

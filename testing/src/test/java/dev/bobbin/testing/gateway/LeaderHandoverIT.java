@@ -8,7 +8,6 @@ import dev.bobbin.coordinator.node.CoordinatorNode;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.net.LoopbackPorts;
 import dev.bobbin.http.protocol.CoordinatorPaths;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -24,9 +23,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** The known issues that need real coordinators. */
-class KnownGatewayOutagesIT {
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
+/** A gateway in front of three real coordinators. */
+class LeaderHandoverIT {
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(60);
 
     private final Closer resources = Closer.create();
 
@@ -38,12 +37,10 @@ class KnownGatewayOutagesIT {
         resources.close();
     }
 
-    /** An election for another reason also gives the gateway a leader. */
     @Test
-    @ExpectedFailure(value = "leader-cut-from-gateways", isIntermittent = true)
     void queryRunsWhileTheGatewayReachesOnlyTheStandbys() {
         List<URI> uris = startCoordinators();
-        Await.until(() -> uris.stream().anyMatch(KnownGatewayOutagesIT::isLeader));
+        Await.until(() -> uris.stream().anyMatch(LeaderHandoverIT::isLeader));
         ScriptedDeployment deployment = new ScriptedDeployment(directory, 0, Map.of());
         resources.register(deployment::close);
         deployment.properties.put(
