@@ -3,8 +3,10 @@ package dev.bobbin.planner.adaptive;
 import dev.bobbin.plan.node.BloomFilterWords;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.SharedInput;
+import dev.bobbin.plan.stage.Split;
 import dev.bobbin.planner.cost.ClusterCosts;
 import dev.bobbin.planner.cost.Costs;
+import java.util.List;
 
 /**
  * Applies {@link Costs} to the cluster of one query, to choose between ways of distributing an operator. Work is counted in
@@ -72,6 +74,9 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     /** The work that one thread does in the time that a stage boundary takes. */
     private static final double BOUNDARY_WORK = 250_000;
 
+    /** A task's splits travel in one message, and those of a system table contain its rows. */
+    static final double MAX_TASK_PAYLOAD_BYTES = 8 << 20;
+
     /** The group width up to which creating a group costs no more work than its input row. */
     private static final double NARROW_GROUP_BYTES = 24;
 
@@ -105,6 +110,16 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     /** Returns the work of creating one group and returning it, which grows with the width of its keys and states. */
     static double estimateGroupWork(RowSize rowSize) {
         return Math.max(0, (rowSize.getBytes() - NARROW_GROUP_BYTES) / GROUP_BYTES_PER_WORK);
+    }
+
+    static long sumPayloadBytes(List<Split> splits) {
+        return splits.stream().mapToLong(split -> split.payload().length).sum();
+    }
+
+    /** Raises the work of a scan whose splits are too large for one task, so that it never {@link #fitsOneTask}. */
+    static Estimate addPayloadWork(Estimate scan, List<Split> splits) {
+        double taskCount = sumPayloadBytes(splits) / MAX_TASK_PAYLOAD_BYTES;
+        return taskCount > 1 ? scan.withWork(Math.max(scan.work(), taskCount * BOUNDARY_WORK)) : scan;
     }
 
     /** Returns whether one task finishes the work sooner than many tasks and a further stage. */

@@ -18,7 +18,8 @@ record ScanDistributor(StepBuilder step) {
         List<Split> splits = step.getSplits(scan);
         double rowCount = (double) splits.stream().mapToLong(Split::rowCount).sum();
         int inputId = step.allocateInputId();
-        Estimate rows = Estimate.ofRows(rowCount, step.getRowSize(scan)).withRowCount(scan.estimatedRowCount());
+        Estimate rows = CostModel.addPayloadWork(
+                Estimate.ofRows(rowCount, step.getRowSize(scan)).withRowCount(scan.estimatedRowCount()), splits);
         Pipeline pipeline = new Pipeline(
                 scan.withInputId(inputId),
                 new TaskSource.Splits(inputId, splits),

@@ -27,9 +27,6 @@ final class TaskPlanner {
 
     private static final double DOMINANT_BRANCH_FRACTION = 0.95;
 
-    /** A task's splits travel in one message, and those of a system table contain its rows. */
-    private static final double MAX_TASK_PAYLOAD_BYTES = 8 << 20;
-
     private final StageShapes shapes;
     private final StageSizes sizes;
 
@@ -233,16 +230,14 @@ final class TaskPlanner {
 
     private List<TaskInputs> planSplitTasks(TaskSource.Splits source, Estimate output, TaskBudget budget) {
         long[] splitSizes = source.splits().stream().mapToLong(Split::sizeBytes).toArray();
-        long payloadBytes = source.splits().stream()
-                .mapToLong(split -> split.payload().length)
-                .sum();
+        long payloadBytes = CostModel.sumPayloadBytes(source.splits());
         return shapes
                 .planScanWaves(
                         output,
                         budget,
                         Math.min(
                                 getMaxTaskFraction(Arrays.stream(splitSizes).sum()),
-                                MAX_TASK_PAYLOAD_BYTES / payloadBytes))
+                                CostModel.MAX_TASK_PAYLOAD_BYTES / payloadBytes))
                 .assignUnits(splitSizes)
                 .stream()
                 .map(range -> readSplits(source.inputId(), source.splits().subList(range.start(), range.end())))
