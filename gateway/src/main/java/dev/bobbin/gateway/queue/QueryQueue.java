@@ -321,7 +321,22 @@ public final class QueryQueue implements AutoCloseable {
         return refreshed;
     }
 
+    private void failRestoredQuery(QueryId queryId) {
+        try {
+            find(queryId)
+                    .ifPresent(
+                            query -> failQuery(
+                                    query,
+                                    Failure.of(
+                                            GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
+                                            "The gateway's store was restored or copied while the detached query waited. It is not started, because it may have run or been canceled since")));
+        } catch (CorruptRecordException e) {
+            LOG.warn("The restored query {} is undecodable, so it never starts", queryId, e);
+        }
+    }
+
     private void dispatchAll() throws InterruptedException {
+        store.forEachRestoredStart(this::failRestoredQuery);
         Set<QueryId> resolvedElsewhere = new HashSet<>(entries.keySet());
         List<QueryId> waiting = store.listWaiting();
         waiting.forEach(resolvedElsewhere::remove);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** The table of queries that wait, or have waited, in the gateways. The first outcome of a query is final. */
 public final class QueueStore {
@@ -113,6 +114,26 @@ public final class QueueStore {
         return database.query(
                 "SELECT query_id FROM queued_query WHERE start_state = 'PENDING' AND outcome_millis IS NOT NULL",
                 row -> new QueryId(row.getString(1)));
+    }
+
+    /** If the store has been restored or copied since the last call, passes each query that would start without its client to {@code action}. */
+    void forEachRestoredStart(Consumer<QueryId> action) {
+        Optional<String> identity = database.findIdentity();
+        List<String> recorded = database.query(
+                "SELECT identity_text FROM store_identity WHERE identity_text IS NOT NULL", row -> row.getString(1));
+        // A repair replaces the file, and leaves the table empty.
+        if (identity.isEmpty() || recorded.contains(identity.get()) || !identity.equals(database.findIdentity())) {
+            return;
+        }
+        if (!recorded.isEmpty()) {
+            database.query(
+                            "SELECT query_id FROM queued_query WHERE start_state = 'PENDING' AND outcome_millis IS NULL",
+                            row -> new QueryId(row.getString(1)))
+                    .forEach(action);
+        }
+        database.updateWithDependent(
+                new Database.Update("INSERT INTO store_identity VALUES (?)", List.of(identity.get())),
+                new Database.Update("DELETE FROM store_identity WHERE identity_text <> ?", List.of(identity.get())));
     }
 
     void completeStart(QueryId queryId) {

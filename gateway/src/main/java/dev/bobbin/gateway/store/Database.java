@@ -119,6 +119,14 @@ public final class Database implements AutoCloseable {
         return isEmbedded(url) ? "BINARY" : "\"C\"";
     }
 
+    /** Returns a value that differs in a copy of the store: its file's creation time, or the OID of its queue's table. */
+    public Optional<String> findIdentity() {
+        return isEmbedded(url)
+                ? EmbeddedStore.findCreationTime(EmbeddedStore.parseUrl(url))
+                : query("SELECT to_regclass('queued_query')::oid", row -> String.valueOf(row.getLong(1))).stream()
+                        .findFirst();
+    }
+
     private static boolean isEmbedded(String url) {
         return url.startsWith(EmbeddedStore.URL_PREFIX);
     }

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -15,6 +17,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Stream;
 import org.flywaydb.core.api.FlywayException;
@@ -112,6 +115,22 @@ public final class EmbeddedStore {
             new StoreRepair(file).repairFiles();
         } catch (IOException | SQLException | FlywayException e) {
             LOG.error("Cannot repair {}; the store is down until the file is restored or moved away", file, e);
+        }
+    }
+
+    /** Returns empty if the file system does not record it. Java then reports the modification time in its place. */
+    static Optional<String> findCreationTime(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            if (attributes.creationTime().equals(attributes.lastModifiedTime())) {
+                Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis()));
+                attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            }
+            return attributes.creationTime().equals(attributes.lastModifiedTime())
+                    ? Optional.empty()
+                    : Optional.of(attributes.creationTime().toString());
+        } catch (IOException e) {
+            throw new StoreUnavailableException(e);
         }
     }
 

@@ -109,6 +109,27 @@ class StoreFailureTest {
     }
 
     @Test
+    void aRestoredStoreDoesNotStartADetachedQueryThatWasCanceledSince() throws SQLException, IOException {
+        RawClient client = deployment.startReadyGateway("first");
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            Await.until(() ->
+                    !database.query("SELECT 1 FROM store_identity", _ -> true).isEmpty());
+        }
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        Path backup = Files.createDirectory(directory.resolve("backup"));
+        executeInStore("VACUUM INTO '%s'".formatted(backup.resolve("store.sqlite")));
+        assertThat(client.getStatus("DELETE", getNextPath(queued))).isEqualTo(204);
+        deployment.stopGateway("first");
+
+        deployment.properties.put("gateway.store.url", EmbeddedStore.prepare(backup, Configuration.of(Map.of())));
+        RawClient restored = deployment.startReadyGateway("first");
+        restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        assertThat(restored.finish(queued).at("/error/errorName").asString("no error"))
+                .isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+        assertThat(deployment.clusters.getFirst().queries).isEmpty();
+    }
+
+    @Test
     void aWaitingDetachedQueryOutlastsAnOutageAndStartsWithoutItsClient() throws SQLException {
         deployment.properties.put("gateway.failover-timeout", "1ms");
         RawClient client = deployment.startReadyGateway("first");

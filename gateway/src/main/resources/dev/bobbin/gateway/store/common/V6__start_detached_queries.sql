@@ -1,6 +1,7 @@
 -- pg_restore --clean of an earlier release's dump leaves the tables that the dump does not have.
 DROP TABLE IF EXISTS pending_start;
 DROP TABLE IF EXISTS gateway_registration;
+DROP TABLE IF EXISTS store_identity;
 
 -- PENDING once a client has polled a detached query, and COMPLETE once a gateway has started it. Otherwise null.
 ALTER TABLE queued_query ADD COLUMN start_state VARCHAR(16);
@@ -24,3 +25,8 @@ CREATE TABLE gateway_registration (
 ALTER TABLE queued_query ADD COLUMN user_name TEXT;
 ALTER TABLE queued_query ADD COLUMN size_bytes INTEGER;
 CREATE INDEX queued_query_size ON queued_query (outcome_millis, user_name, size_bytes);
+
+-- A property of the store's file or table that a copy does not inherit, so that a restored backup is recognized.
+CREATE TABLE store_identity (
+    identity_text TEXT
+);
