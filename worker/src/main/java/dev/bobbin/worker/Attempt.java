@@ -48,6 +48,7 @@ final class Attempt {
     private final AtomicReference<@Nullable CpuScheduler> permitSource = new AtomicReference<>();
     private volatile boolean cancelled;
     private volatile boolean evicted;
+    private volatile boolean sharesHeap;
     private volatile double progress;
     private volatile @Nullable Start start;
     // Only the heap guard's thread accesses the next two fields.
@@ -172,13 +173,25 @@ final class Attempt {
         }
     }
 
+    /** Records that this attempt and {@code other} run at the same time. */
+    void recordOverlap(Attempt other) {
+        if (!getId().taskId().queryId().equals(other.getId().taskId().queryId())) {
+            sharesHeap = true;
+            other.sharesHeap = true;
+        }
+    }
+
+    private WorkerErrorCode getOutOfMemoryCode() {
+        return sharesHeap ? WorkerErrorCode.WORKER_MEMORY_CONTENTION : WorkerErrorCode.WORKER_OUT_OF_MEMORY;
+    }
+
     void throwIfCancelled() {
         if (cancelled) {
             throw new CancellationException("Attempt " + getId() + " was cancelled");
         }
         if (evicted) {
             throw new BobbinException(
-                    WorkerErrorCode.WORKER_OUT_OF_MEMORY,
+                    getOutOfMemoryCode(),
                     "The heap of worker %s is nearly full, and attempt %s was allocating the most"
                             .formatted(context.info().nodeId(), getId()));
         }
@@ -285,7 +298,7 @@ final class Attempt {
     private AttemptFailed toFailure(Throwable cause) {
         Failure failure = cause instanceof OutOfMemoryError
                 ? Failure.of(
-                        WorkerErrorCode.WORKER_OUT_OF_MEMORY,
+                        getOutOfMemoryCode(),
                         "Worker %s ran out of memory: %s"
                                 .formatted(context.info().nodeId(), cause.getMessage()))
                 : Failure.from(cause);

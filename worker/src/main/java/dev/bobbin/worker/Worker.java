@@ -254,6 +254,7 @@ final class Worker {
     private synchronized void startAdmittedAttempts() {
         for (Optional<Attempt> next = slots.admitNext(); next.isPresent(); next = slots.admitNext()) {
             Attempt attempt = next.get();
+            slots.listRunning().forEach(attempt::recordOverlap);
             TaskRunner runner = attempt.getStage().acquire();
             leader.accept(new AttemptStarted(attempt.getId()));
             attemptExecutor.execute(

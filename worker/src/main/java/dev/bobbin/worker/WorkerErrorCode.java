@@ -9,6 +9,7 @@ public enum WorkerErrorCode implements ErrorCode {
     WORKER_OUT_OF_MEMORY(1),
     EXCHANGE_ROW_COUNT_MISMATCH(2),
     STAGE_NOT_DEFINED(3),
+    WORKER_MEMORY_CONTENTION(4),
     EXCEEDED_SPILL_LIMIT(131_078, ErrorType.INSUFFICIENT_RESOURCES);
 
     private final Attributes attributes;

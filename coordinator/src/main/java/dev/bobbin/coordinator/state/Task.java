@@ -77,12 +77,25 @@ public record Task(
                 .toList();
     }
 
-    public int countOutOfMemoryFailures() {
+    public boolean hasRunOutOfMemory() {
+        return countFailures(WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME)
+                        + countFailures(WorkerControlMessage.MEMORY_CONTENTION_ERROR_NAME)
+                > 0;
+    }
+
+    /** Beside the attempts of other queries, a full heap is weaker evidence against a task. */
+    boolean hasExhaustedMemoryRetries() {
+        int ownCount = countFailures(WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME);
+        return ownCount >= MAX_OUT_OF_MEMORY_FAILURES
+                || ownCount + countFailures(WorkerControlMessage.MEMORY_CONTENTION_ERROR_NAME) >= MAX_FAILED_ATTEMPTS;
+    }
+
+    private int countFailures(String errorName) {
         return attempts.isEmpty()
                 ? 0
                 : (int) getFailedAttempts().stream()
                         .filter(attempt -> attempt.failure() != null
-                                && attempt.failure().name().equals(WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME))
+                                && attempt.failure().name().equals(errorName))
                         .count();
     }
 

@@ -80,7 +80,7 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
             }
         } else if (!failure.retryable()) {
             failUnlessRestorable(query, task, failure);
-        } else if (stage.getTask(taskId.taskIndex()).countOutOfMemoryFailures() >= Task.MAX_OUT_OF_MEMORY_FAILURES) {
+        } else if (stage.getTask(taskId.taskIndex()).hasExhaustedMemoryRetries()) {
             String message = "Task %s ran out of memory again, on a worker without other tasks of its stage: %s"
                     .formatted(taskId, failure.message());
             failQuery(query, Failure.of(StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT, message));

@@ -180,6 +180,18 @@ class QueryIsolationTest {
     }
 
     @Test
+    void taskThatIsEvictedTwiceKeepsItsRetryBudget() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
+        for (int evictionCount = 0; evictionCount < 2; evictionCount++) {
+            cluster.events.runFor(1000);
+            SimulatedCluster.StartedAttempt attempt = cluster.startedAttempts.getLast();
+            attempt.worker().evictAttempt(attempt.attemptId());
+        }
+        cluster.runUntilDone(client);
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
     void taskThatRunsOutOfMemoryIsTriedOnTwoWorkersOnly() {
         SimulatedClient client = cluster.submit(
                 QuerySpec.of(StageSpec.of(0, 1000, List.of(), 100).withBehavior(Behavior.ALWAYS_OUT_OF_MEMORY)));

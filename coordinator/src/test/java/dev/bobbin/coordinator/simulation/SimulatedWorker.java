@@ -18,6 +18,7 @@ import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
 import dev.bobbin.spool.client.InlineCopy;
+import dev.bobbin.worker.WorkerErrorCode;
 import dev.bobbin.worker.protocol.AttemptProgress;
 import dev.bobbin.worker.protocol.AttemptStatistics;
 import dev.bobbin.worker.protocol.SavedObjectColumns;
@@ -127,10 +128,14 @@ final class SimulatedWorker extends SimulatedProcess {
         return stages.isEmpty() && attempts.isEmpty() && results.isEmpty();
     }
 
-    /** Fails the attempt as the heap guard does. */
+    /** Fails the attempt as the heap guard does beside an attempt of another query. */
     void evictAttempt(AttemptId attemptId) {
         attempts.remove(attemptId);
-        report(new AttemptFailed(attemptId, OUT_OF_MEMORY, null, createStatistics(0)));
+        report(new AttemptFailed(
+                attemptId,
+                Failure.of(WorkerErrorCode.WORKER_MEMORY_CONTENTION, "Simulated failure"),
+                null,
+                createStatistics(0)));
     }
 
     List<AttemptId> getStartedAttemptIds() {

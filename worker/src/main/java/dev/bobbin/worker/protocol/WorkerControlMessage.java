@@ -36,6 +36,9 @@ public sealed interface WorkerControlMessage {
     /** The name of the failure of an attempt that exhausted its worker's heap. The leader retries it once, in isolation. */
     String OUT_OF_MEMORY_ERROR_NAME = "WORKER_OUT_OF_MEMORY";
 
+    /** Replaces {@link #OUT_OF_MEMORY_ERROR_NAME} if another query may have filled the heap. The task keeps its whole retry budget. */
+    String MEMORY_CONTENTION_ERROR_NAME = "WORKER_MEMORY_CONTENTION";
+
     /** A message from a worker. */
     sealed interface Report extends WorkerControlMessage {}
 

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Changes the conditions for the one retry of a task that ran out of memory. The task reserves a worker, and starts there
- * once that worker holds no attempt of a stage that has run out of memory. A second failure is then the task's own.
+ * Changes the conditions for the retries of a task that ran out of memory. The task reserves a worker, and starts there
+ * once that worker holds no attempt of a stage that has run out of memory.
  */
 final class MemoryIsolation {
     private final WorkerPool workers;
@@ -32,7 +32,7 @@ final class MemoryIsolation {
 
     /** Narrows {@code acceptable} to the workers on which the task may start now, and reserves one if the task needs it. */
     Predicate<RemoteWorker> restrictWorkers(TaskRun task, Predicate<RemoteWorker> acceptable) {
-        if (task.getState().countOutOfMemoryFailures() == 0) {
+        if (!task.getState().hasRunOutOfMemory()) {
             return affectedStages.contains(task.getStage())
                     ? acceptable.and(worker -> !reservations.containsKey(worker))
                     : acceptable;
