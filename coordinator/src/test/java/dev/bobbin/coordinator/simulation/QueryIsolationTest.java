@@ -6,6 +6,7 @@ import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -126,6 +127,21 @@ class QueryIsolationTest {
         cluster.events.runUntil("the resumption", 300_000, () -> isResumed(client));
 
         assertThat(client.isDone()).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("leader-crash-after-a-minute-not-attributed")
+    void queryThatStopsEveryLeaderOverAMinuteAfterItsResumptionFails() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 4 * HOUR_MILLIS));
+        cluster.events.runFor(2000);
+
+        for (int crashCount = 0; crashCount < 30 && !client.isDone(); crashCount++) {
+            cluster.events.runUntil("the resumption", 600_000, () -> client.isDone() || isResumed(client));
+            cluster.events.runFor(70_000);
+            restartLeader();
+        }
+
+        assertThat(client.failure).extracting(Failure::name).isEqualTo("QUERY_CAUSED_FAILOVERS");
     }
 
     @Test
