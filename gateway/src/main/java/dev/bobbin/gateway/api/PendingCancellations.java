@@ -287,13 +287,15 @@ public final class PendingCancellations implements AutoCloseable {
     /** Returns whether a leader has answered, the cluster was removed, or the request can never be sent. */
     private boolean deliverCancellation(Cancellation cancellation) throws InterruptedException {
         Optional<Cluster> cluster = settings.findCluster(cancellation.queryId().getClusterId());
+        if (cluster.isEmpty()) {
+            return settings.hasUnknownClusterExpired(cancellation.queryId().getClusterId());
+        }
         try {
-            return cluster.isEmpty()
-                    || cluster.get()
-                            .getLeader()
-                            .sendOnce(cancellation.createRequest(), Deadline.after(REQUEST_TIMEOUT))
-                            .filter(reply -> !HttpStatus.isServerError(reply.status()))
-                            .isPresent();
+            return cluster.get()
+                    .getLeader()
+                    .sendOnce(cancellation.createRequest(), Deadline.after(REQUEST_TIMEOUT))
+                    .filter(reply -> !HttpStatus.isServerError(reply.status()))
+                    .isPresent();
         } catch (IllegalArgumentException e) {
             LOG.warn("Dropping a cancellation of query {} whose request is invalid", cancellation.queryId(), e);
             return true;

@@ -106,16 +106,16 @@ public final class PendingStarts implements AutoCloseable {
     /** Returns whether a leader has answered, or the cluster was removed. */
     private boolean deliverStart(Start start) throws InterruptedException {
         Optional<Cluster> cluster = settings.findCluster(start.queryId().getClusterId());
-        return cluster.isEmpty()
-                || (cancellations.deliverBeforePoll(start.queryId())
-                        && dispatcher.admitStart(
-                                cluster.get(),
-                                start.queryId(),
-                                start.createRequest().headers())
-                        && cluster.get()
-                                .getLeader()
-                                .sendOnce(start.createRequest(), Deadline.after(REQUEST_TIMEOUT))
-                                .isPresent());
+        if (cluster.isEmpty()) {
+            return settings.hasUnknownClusterExpired(start.queryId().getClusterId());
+        }
+        return (cancellations.deliverBeforePoll(start.queryId())
+                && dispatcher.admitStart(
+                        cluster.get(), start.queryId(), start.createRequest().headers())
+                && cluster.get()
+                        .getLeader()
+                        .sendOnce(start.createRequest(), Deadline.after(REQUEST_TIMEOUT))
+                        .isPresent());
     }
 
     @Override

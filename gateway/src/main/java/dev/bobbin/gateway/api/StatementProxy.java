@@ -111,11 +111,7 @@ public final class StatementProxy {
         routes.add("POST", StatementResponse.STATEMENT_PATH, this::postStatement);
         routes.add("HEAD", StatementResponse.PAGE_PATH, call -> holdWhileStoreIsDown(call, this::sendHeartbeat));
         routes.add("DELETE", StatementResponse.PAGE_PATH, call -> holdWhileStoreIsDown(call, this::cancelQuery));
-        routes.add(
-                "GET",
-                QueuedQuery.PATH,
-                call -> holdWhileStoreIsDown(
-                        call, _ -> queue.poll(getQueuedQuery(call, call.getPathParameter("slug")), MAX_POLL_WAIT)));
+        routes.add("GET", QueuedQuery.PATH, call -> holdWhileStoreIsDown(call, this::pollQueued));
         routes.add("HEAD", QueuedQuery.PATH, this::acknowledgeHeartbeat);
         routes.add(
                 "DELETE",
@@ -271,6 +267,17 @@ public final class StatementProxy {
         }
         response.getStatistics().put("waitReason", "gateway memory, which unread result pages take");
         return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
+    }
+
+    private HttpReply pollQueued(HttpCall call) throws InterruptedException {
+        String slug = call.getPathParameter("slug");
+        try {
+            return queue.poll(getQueuedQuery(call, slug), MAX_POLL_WAIT);
+        } catch (StoreUnavailableException e) {
+            Principal principal = authenticator.authenticate(call);
+            queue.deferStart(call.getQueryId(), slug, principal.admin() ? null : principal.user());
+            throw e;
+        }
     }
 
     private HttpReply attachQuery(HttpCall call) throws InterruptedException {

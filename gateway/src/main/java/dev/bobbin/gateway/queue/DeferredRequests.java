@@ -22,7 +22,7 @@ final class DeferredRequests {
      * @param slug null if the request names the query by its ID alone
      * @param requiredOwner null for an administrator
      */
-    record Cancellation(
+    record Request(
             QueryId queryId,
             @Nullable String slug,
             @Nullable String requiredOwner) {
@@ -31,12 +31,12 @@ final class DeferredRequests {
         }
     }
 
-    private record Content(List<QueryId> starts, List<Cancellation> cancellations) {}
+    private record Content(List<Request> starts, List<Request> cancellations) {}
 
     private final LocalStateFile<Content> file;
     private final int maxUnvalidatedCount;
-    private final Set<QueryId> starts = ConcurrentHashMap.newKeySet();
-    private final Set<Cancellation> cancellations = ConcurrentHashMap.newKeySet();
+    private final Set<Request> starts = ConcurrentHashMap.newKeySet();
+    private final Set<Request> cancellations = ConcurrentHashMap.newKeySet();
 
     DeferredRequests(Path dataDirectory, int maxUnvalidatedCount) {
         this.maxUnvalidatedCount = maxUnvalidatedCount;
@@ -47,32 +47,36 @@ final class DeferredRequests {
         });
     }
 
-    void addStart(QueryId queryId) {
-        saveIfChanged(starts.add(queryId));
+    void addStart(Request start, boolean validated) {
+        addRequest(starts, start, validated);
     }
 
-    void removeStart(QueryId queryId) {
-        saveIfChanged(starts.remove(queryId));
+    void removeStart(Request start) {
+        saveIfChanged(starts.remove(start));
     }
 
-    List<QueryId> listStarts() {
+    List<Request> listStarts() {
         return List.copyOf(starts);
     }
 
+    void addCancellation(Request cancellation, boolean validated) {
+        addRequest(cancellations, cancellation, validated);
+    }
+
     /** @param validated whether the query is known to exist and to be the sender's */
-    void addCancellation(Cancellation cancellation, boolean validated) {
-        String slug = cancellation.slug();
+    private void addRequest(Set<Request> requests, Request request, boolean validated) {
+        String slug = request.slug();
         if (validated
-                || (cancellations.size() < maxUnvalidatedCount && (slug == null || slug.length() <= MAX_SLUG_LENGTH))) {
-            saveIfChanged(cancellations.add(cancellation));
+                || (requests.size() < maxUnvalidatedCount && (slug == null || slug.length() <= MAX_SLUG_LENGTH))) {
+            saveIfChanged(requests.add(request));
         }
     }
 
-    void removeCancellation(Cancellation cancellation) {
+    void removeCancellation(Request cancellation) {
         saveIfChanged(cancellations.remove(cancellation));
     }
 
-    List<Cancellation> listCancellations() {
+    List<Request> listCancellations() {
         return List.copyOf(cancellations);
     }
 

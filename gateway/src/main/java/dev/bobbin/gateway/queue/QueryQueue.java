@@ -189,7 +189,7 @@ public final class QueryQueue implements AutoCloseable {
                 store.requestStart(query.queryId());
             } catch (StoreUnavailableException e) {
                 // The poll must not fail, because an earlier one may have stored the request.
-                deferredRequests.addStart(query.queryId());
+                deferredRequests.addStart(new DeferredRequests.Request(query.queryId(), null, null), true);
             }
         }
         return awaitOutcome(query, maxWait)
@@ -234,14 +234,19 @@ public final class QueryQueue implements AutoCloseable {
      * bounds the number of such requests, whose query may not exist.
      */
     public void deferCancellation(QueryId queryId, @Nullable String slug, @Nullable String requiredOwner) {
-        DeferredRequests.Cancellation cancellation = new DeferredRequests.Cancellation(queryId, slug, requiredOwner);
+        DeferredRequests.Request cancellation = new DeferredRequests.Request(queryId, slug, requiredOwner);
         Entry entry = entries.get(queryId);
         deferredRequests.addCancellation(cancellation, entry != null && cancellation.isAuthorized(entry.query()));
     }
 
+    /** Records the poll of a query that the store could not load. If it is detached, it then starts without its client. */
+    public void deferStart(QueryId queryId, String slug, @Nullable String requiredOwner) {
+        deferredRequests.addStart(new DeferredRequests.Request(queryId, slug, requiredOwner), false);
+    }
+
     /** A cancellation of a registered query stays deferred until a leader answers. */
     private void applyDeferredCancellations() throws InterruptedException {
-        for (DeferredRequests.Cancellation cancellation : deferredRequests.listCancellations()) {
+        for (DeferredRequests.Request cancellation : deferredRequests.listCancellations()) {
             try {
                 Optional<QueueOutcome> registration = find(cancellation.queryId())
                         .filter(cancellation::isAuthorized)
@@ -490,9 +495,15 @@ public final class QueryQueue implements AutoCloseable {
 
     /** Starts the registered queries that may have lost their client. The request stays in the store until a leader answers. */
     private void startDetachedQueries() throws InterruptedException {
-        for (QueryId queryId : deferredRequests.listStarts()) {
-            store.requestStart(queryId);
-            deferredRequests.removeStart(queryId);
+        for (DeferredRequests.Request start : deferredRequests.listStarts()) {
+            try {
+                find(start.queryId())
+                        .filter(query -> query.detached() && start.isAuthorized(query))
+                        .ifPresent(query -> store.requestStart(query.queryId()));
+            } catch (CorruptRecordException e) {
+                LOG.warn("Dropping the start of query {}", start.queryId(), e);
+            }
+            deferredRequests.removeStart(start);
         }
         if (!startDeadline.hasPassed()) {
             return;

@@ -8,6 +8,7 @@ import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.store.LocalStateFile;
 import dev.bobbin.gateway.store.StoreUnavailableException;
+import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
 import java.net.URI;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +28,10 @@ public final class SettingsLoader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsLoader.class);
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(1);
 
+    /** Time for a change of {@code gateway.clusters} to reach every gateway. */
+    private static final Duration UNKNOWN_CLUSTER_TIMEOUT = Duration.ofHours(1);
+
+    private final Map<String, Deadline> unknownClusterDeadlines = new ConcurrentHashMap<>();
     private final SettingsStore store;
     private final ClusterRegistry clusters;
     private final List<ClusterDefinition> configuredClusters;
@@ -91,6 +97,13 @@ public final class SettingsLoader implements AutoCloseable {
             }
             return clusters.find(clusterId);
         });
+    }
+
+    /** Returns whether the saved requests for a cluster that this gateway does not know may be dropped. Another one may know it. */
+    public boolean hasUnknownClusterExpired(String clusterId) {
+        return unknownClusterDeadlines
+                .computeIfAbsent(clusterId, _ -> Deadline.after(UNKNOWN_CLUSTER_TIMEOUT))
+                .hasPassed();
     }
 
     /** Lets a client read a change that it made through another gateway. During an outage the last settings stay. */

@@ -130,6 +130,35 @@ class StoreFailureTest {
     }
 
     @Test
+    void aPollOfAnUnloadedDetachedQueryStartsItAfterAnOutage() throws SQLException {
+        JsonNode queued = enqueueDetachedQuery(deployment.startReadyGateway("first"));
+        deployment.stopGateway("first");
+        startQueueOutage();
+        RawClient client = deployment.startReadyGateway("first");
+        assertThat(client.poll(queued).has("error")).isFalse();
+        endQueueOutage();
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        Await.until(() -> deployment.clusters.getFirst().countStarted() == 1);
+    }
+
+    @Test
+    void aGatewayKeepsTheCancellationsOfAClusterThatOnlyOthersKnow() {
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            database.update("INSERT INTO pending_cancellation VALUES ('q_c2', '/v1/query/q_c2/cancel', '')");
+            deployment.startReadyGateway("first");
+            // Two deliveries in a row show that a whole pass has run.
+            for (int round = 0; round < 2; round++) {
+                database.update("INSERT INTO pending_cancellation VALUES ('q_c1', '/v1/query/q_c1/cancel', '')");
+                Await.until(
+                        () -> database.query("SELECT 1 FROM pending_cancellation WHERE query_id = 'q_c1'", _ -> true)
+                                .isEmpty());
+            }
+            assertThat(database.query("SELECT query_id FROM pending_cancellation", row -> row.getString(1)))
+                    .containsExactly("q_c2");
+        }
+    }
+
+    @Test
     void aWaitingDetachedQueryOutlastsAnOutageAndStartsWithoutItsClient() throws SQLException {
         deployment.properties.put("gateway.failover-timeout", "1ms");
         RawClient client = deployment.startReadyGateway("first");
