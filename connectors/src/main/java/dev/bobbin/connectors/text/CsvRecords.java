@@ -225,15 +225,16 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return endOfData();
         }
         Row row = new Row(cells);
-        if (header.size() > 1 && !Boolean.FALSE.equals(hasTotalsRow) && !hasLaterDataRow()) {
-            if (hasTotalsRow != null) {
-                return endOfData();
-            }
-            if (CsvTotals.mayBeTotalsRow(cells, file, delimiter, dataOffset)) {
+        if (header.size() > 1
+                && !Boolean.FALSE.equals(hasTotalsRow)
+                && !hasLaterDataRow()
+                && CsvTotals.mayBeTotalsRow(cells, file, delimiter, dataOffset)) {
+            if (hasTotalsRow == null) {
                 throw row.createError(
-                        "the last row may hold the totals of the others; in %s, set totalsRow to true to skip it, or to false to read it"
+                        "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them"
                                 .formatted(TextOptions.DECLARATION_FILE_NAME));
             }
+            return endOfData();
         }
         String defect = validator.findDefect(cells);
         if (defect != null) {

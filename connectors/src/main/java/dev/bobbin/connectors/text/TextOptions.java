@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param delimiter null to detect it; likewise {@code header} and {@code skipRows}
  * @param header whether the first row of a CSV file names the columns
  * @param skipRows the number of rows above the header, empty ones included
- * @param totalsRow whether the last row of a CSV file is skipped; null to refuse one that may hold totals
+ * @param totalsRow whether a last row that holds totals is skipped; null to refuse it
  * @param columnNames the declared columns, which name the cells of a file without a header
  * @param nullValues the cells that are NULL besides the empty one
  */

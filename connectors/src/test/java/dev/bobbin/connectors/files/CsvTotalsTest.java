@@ -23,6 +23,14 @@ class CsvTotalsTest extends TextTableFixture {
     }
 
     @Test
+    void declarationKeepsTheLastRowOfAFileWithoutTotals() throws IOException {
+        writeFile("_schema.json", "{\"totalsRow\": true}");
+        writeFile("a.csv", "name,amount\nAnn,1\nTotal,1\n");
+        writeFile("b.csv", "name,amount\nBob,2\nEve,5\n");
+        assertThat(formatRows().split("~", -1)).containsExactlyInAnyOrder("Ann,1", "Bob,2", "Eve,5");
+    }
+
+    @Test
     void refusesATotalsRowAfterTheInspectedRows() throws IOException {
         writeFile("a.csv", "name,amount\n" + "Ann,2\n".repeat(60_000) + "Total,120000\n");
         assertThatThrownBy(this::readRows).hasMessageContaining("totalsRow");
@@ -30,7 +38,12 @@ class CsvTotalsTest extends TextTableFixture {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"BP,UK,1\nEni,IT,2\nTotal,,7\n", "BP,UK,1\nEni,IT,2\nTotal,FR,3\n", "BP,,1\nTotal,,1\nEni,,2\n"})
+            strings = {
+                "BP,UK,1\nEni,IT,2\nTotal,,7\n",
+                "BP,UK,1\nEni,IT,2\nTotal,FR,3\n",
+                "BP,0.00,1\nEni,0.00,2\nTotal,0.00,7\n",
+                "BP,,1\nTotal,,1\nEni,,2\n"
+            })
     void readsASupplierNamedTotal(String rows) throws IOException {
         writeFile("a.csv", "supplier,country,amount\n" + rows);
         assertThat(readRows()).hasSize(3);
