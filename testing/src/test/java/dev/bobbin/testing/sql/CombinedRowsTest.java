@@ -73,6 +73,7 @@ class CombinedRowsTest {
                 INSERT + "SELECT p FROM source UNION ALL SELECT " + ORDERED,
                 INSERT + "SELECT p FROM source EXCEPT SELECT ROW(0, 0)",
                 INSERT + "SELECT max(coalesce(p, ROW(0, 0))) FROM source",
+                INSERT + "SELECT coalesce(p, ROW(0, 0)) FROM source GROUP BY p, CAST(p AS row(bigint, bigint))",
                 INSERT + "SELECT q FROM source, UNNEST(ARRAY[ROW(p), ROW(ROW(0, 0))]) u(q)",
                 INSERT + "SELECT lag(" + ORDERED + ", 1, p) OVER (ORDER BY id) FROM source",
                 INSERT + "SELECT p FROM source FULL JOIN (SELECT " + ORDERED + " p) USING (p)",
@@ -133,6 +134,14 @@ class CombinedRowsTest {
                 .containsExactly("[2,3]");
         assertThat(engine.execute("UPDATE trips SET trip = coalesce(ROW(trip.destination, trip.destination), trip)")
                         .errorName())
+                .isEqualTo("TYPE_MISMATCH");
+    }
+
+    @Test
+    void displacedFieldOfAnExtractedRowFails() {
+        executeQuery("CREATE TABLE pairs (pair row(point row(lat bigint, lon bigint), size row(x bigint, y bigint)))");
+
+        assertThat(engine.execute("INSERT INTO pairs SELECT ROW(c[2], c[1]) FROM (SELECT coalesce(ROW(ROW(1, 2), p), ROW(ROW(1, 2), ROW(0, 0))) c FROM source)").errorName())
                 .isEqualTo("TYPE_MISMATCH");
     }
 

@@ -4,6 +4,7 @@ import static dev.bobbin.core.error.StandardErrorCode.TYPE_MISMATCH;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -20,6 +21,7 @@ import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.logical.Calls;
 import io.trino.sql.tree.Node;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -31,6 +33,10 @@ public final class FieldOrderChecker {
     private final AnalysisContext context;
     private final ListMultimap<ColumnReference, Expression> sourcesBySymbol = ArrayListMultimap.create();
     private final Set<AnalyzedNode> visitedNodes = Sets.newIdentityHashSet();
+    private final Set<ColumnReference> unnestedSymbols = new HashSet<>();
+
+    /** Aggregations and windows merge equal expressions, so a coercion can be replaced by a CAST from elsewhere. */
+    private boolean hasMergedExpressions;
 
     private FieldOrderChecker(AnalysisContext context) {
         this.context = context;
@@ -44,10 +50,13 @@ public final class FieldOrderChecker {
         }
         FieldOrderChecker checker = new FieldOrderChecker(context);
         checker.addSources(input);
-        for (Expression source : Traverser.forGraph(checker::listRowSources).breadthFirst(value)) {
+        List<Expression> sources =
+                ImmutableList.copyOf(Traverser.forGraph(checker::listRowSources).breadthFirst(value));
+        boolean extractsRows = sources.stream().anyMatch(checker::extractsRow);
+        for (Expression source : sources) {
             if (Calls.isCall(source, Operators.CAST) && !checker.isExplicitCast(source)) {
                 Expression operand = Expressions.getChildren(source).getFirst();
-                if (StoredValues.losesFieldOrder(operand.type(), source.type(), column.type())) {
+                if (StoredValues.losesFieldOrder(operand.type(), source.type(), column.type(), extractsRows)) {
                     throw createError(
                             TYPE_MISMATCH,
                             node,
@@ -61,9 +70,16 @@ public final class FieldOrderChecker {
         }
     }
 
+    private boolean extractsRow(Expression expression) {
+        return StoredValues.containsRow(expression.type())
+                && (Calls.isCall(expression, Operators.FIELD)
+                        || (expression instanceof ColumnReference symbol && unnestedSymbols.contains(symbol)));
+    }
+
     private boolean isExplicitCast(Expression expression) {
         return Calls.isCall(expression, Operators.TRY_CAST)
                 || (Calls.isCall(expression, Operators.CAST)
+                        && !(hasMergedExpressions && StoredValues.hasUnnamedField(expression.type()))
                         && context.hasExplicitCast(
                                 Expressions.getChildren(expression).getFirst().type(), expression.type()));
     }
@@ -106,14 +122,17 @@ public final class FieldOrderChecker {
                 yield List.of(project.input());
             }
             case AnalyzedNode.Aggregate aggregate -> {
+                hasMergedExpressions = true;
                 aggregate.calls().forEach(call -> sourcesBySymbol.putAll(call.output(), call.arguments()));
                 yield List.of(aggregate.input());
             }
             case AnalyzedNode.Window window -> {
+                hasMergedExpressions = true;
                 window.calls().forEach(call -> sourcesBySymbol.putAll(call.output(), call.arguments()));
                 yield List.of(window.input());
             }
             case AnalyzedNode.Unnest unnest -> {
+                unnestedSymbols.addAll(unnest.results());
                 unnest.results().forEach(result -> sourcesBySymbol.putAll(result, unnest.collections()));
                 yield List.of(unnest.input());
             }

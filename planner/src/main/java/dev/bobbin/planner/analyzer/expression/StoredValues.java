@@ -83,14 +83,26 @@ public final class StoredValues {
         return containsPair(type, type, (part, _) -> part instanceof RowType);
     }
 
-    /** Returns whether coercing {@code source} to {@code coerced} changes the names of a row whose fields {@code column} has in another order. */
-    public static boolean losesFieldOrder(Type source, Type coerced, Type column) {
+    public static boolean hasUnnamedField(Type type) {
+        return containsPair(
+                type,
+                type,
+                (part, _) -> part instanceof RowType row && listNames(row).contains(""));
+    }
+
+    /**
+     * Returns whether coercing {@code source} to {@code coerced} changes the names of a row whose fields {@code column} has in another order.
+     *
+     * @param extractsRows whether a nested row can be stored apart from the row around it
+     */
+    public static boolean losesFieldOrder(Type source, Type coerced, Type column, boolean extractsRows) {
         BiPredicate<Type, Type> isDestination =
                 (stored, _) -> source instanceof RowType && mayBeStoredIn(coerced, stored);
-        return containsPair(column, column, isDestination)
-                ? containsPair(
+        return containsPair(
                         column, column, isDestination.and((stored, _) -> losesFieldOrderIn(source, coerced, stored)))
-                : anyPartsMatch(source, coerced, (from, to) -> losesFieldOrder(from, to, column));
+                || ((extractsRows || !containsPair(column, column, isDestination))
+                        && anyPartsMatch(
+                                source, coerced, (from, to) -> losesFieldOrder(from, to, column, extractsRows)));
     }
 
     /** A row can reach every part of the column whose field types fit, by name or by position. */
