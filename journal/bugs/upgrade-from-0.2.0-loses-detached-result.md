@@ -7,5 +7,6 @@
 - **Failed attempt:** A warning, which a script does not read.
 - **Fix:** The old cluster tells neither which queries are detached nor which were read, so the gateway waits for all that it still lists.
   The upgrade restarts the gateways first, and `drain` fails behind an old one.
+  An independent tester found that a killed query stays listed there, so the gateway remembers the kills that it forwards.
 - **Cost:** The drain of an old cluster takes 15 minutes, or 24 hours after a detached query, unless the operator stops it.
 - **Test:** `DrainCommandTest`, `QueryListingTest`.

@@ -119,11 +119,15 @@ public final class QueryApi {
     }
 
     HttpReply killQuery(QueryId queryId, Principal principal) throws InterruptedException {
-        return stopQuery(
+        HttpReply reply = stopQuery(
                 queryId,
                 principal,
                 Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Query was killed by " + principal.user()),
                 target -> createRequest("DELETE", target.value(), principal));
+        if (reply.status() == HttpStatus.NO_CONTENT_204 || reply.status() == HttpStatus.CONFLICT_409) {
+            clusters.find(queryId.getClusterId()).ifPresent(cluster -> cluster.recordKill(queryId));
+        }
+        return reply;
     }
 
     /** Only its cluster can tell whether a query that has left the queue, even just now, can still be stopped. */

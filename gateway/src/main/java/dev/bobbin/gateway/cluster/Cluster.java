@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -62,12 +63,16 @@ public final class Cluster implements AutoCloseable {
     /** The queries of the latest listing that are live or have an unread result. */
     private volatile List<QueryId> listedBlockingIds = List.of();
 
+    private volatile boolean unreadResultsUnknown;
+
+    /** A cluster that does not list its unread results does not show a kill of a finished query either. */
+    private final Set<QueryId> killedIds = ConcurrentHashMap.newKeySet();
+
     /** Whether the last two listings show the drain, so that the cluster refuses a gateway that has missed it. */
     private volatile boolean drainLogged;
 
     // Only the thread of lister accesses these fields.
     private boolean listedDraining;
-    private boolean unreadResultsUnknown;
     private Map<QueryId, String> listedStates = Map.of();
     private long listedTerm;
     private long endedSinceEpochMillis;
@@ -160,6 +165,12 @@ public final class Cluster implements AutoCloseable {
                 .toList();
     }
 
+    public void recordKill(QueryId queryId) {
+        if (unreadResultsUnknown) {
+            killedIds.add(queryId);
+        }
+    }
+
     private void listQueries() throws InterruptedException {
         long requestNanoTime = System.nanoTime();
         long requestEpochMillis = System.currentTimeMillis();
@@ -190,7 +201,7 @@ public final class Cluster implements AutoCloseable {
                     live.add(query);
                 }
             }
-            blockingIds.addAll(listing.listBlockingQueryIds());
+            blockingIds.addAll(listing.listBlockingQueryIds(killedIds));
             listingEpochMillis = Math.min(listingEpochMillis, listing.epochMillis());
         } while (listing.continueAfter() != null);
         unreadResultsUnknown = listing.unreadQueryIds() == null;

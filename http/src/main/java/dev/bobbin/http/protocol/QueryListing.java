@@ -2,6 +2,7 @@ package dev.bobbin.http.protocol;
 
 import dev.bobbin.core.id.QueryId;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,14 @@ public record QueryListing(
         @Nullable List<QueryId> unreadQueryIds,
         @Nullable Boolean draining,
         @Nullable QueryId continueAfter) {
-    /** Returns the queries that a drain waits for. Without {@code unreadQueryIds}, any finished query may have an unread result. */
-    public List<QueryId> listBlockingQueryIds() {
+    /** Returns the queries that a drain waits for. Without {@code unreadQueryIds}, any finished query outside {@code killedIds} may have an unread result. */
+    public List<QueryId> listBlockingQueryIds(Set<QueryId> killedIds) {
         return Stream.concat(
                         queries.stream()
                                 .filter(query -> query.isLive()
                                         || (unreadQueryIds == null
-                                                && query.state().equals("FINISHED")))
+                                                && query.state().equals("FINISHED")
+                                                && !killedIds.contains(query.queryId())))
                                 .map(QuerySummary::queryId),
                         Stream.ofNullable(unreadQueryIds).flatMap(List::stream))
                 .toList();
