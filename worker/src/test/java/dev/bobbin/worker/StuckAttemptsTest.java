@@ -30,7 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class KnownWorkerIssuesTest {
+class StuckAttemptsTest {
     private static final QueryId QUERY_ID = new QueryId("q_c1");
     private static final long LOG_ID = 1;
     private static final long MEMORY_BYTES = 1 << 24;

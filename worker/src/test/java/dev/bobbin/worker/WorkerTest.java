@@ -73,6 +73,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Drives a worker with a leader's commands, against real spool nodes. The test runs each attempt explicitly. */
 class WorkerTest {
@@ -159,6 +161,24 @@ class WorkerTest {
             damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
             assertThat(new InlineCopy(damaged).findBlocks(unreadable, 0)).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"q_c1, WORKER_OUT_OF_MEMORY", "other_c1, WORKER_MEMORY_CONTENTION"})
+    void evictionTellsWhetherAnotherQuerySharedTheHeap(String otherQueryId, String expectedErrorName) {
+        QueryId otherId = new QueryId(otherQueryId);
+        defineStage(0, ONE_ROW, new StageOutput.Single(), Map.of());
+        defineStage(otherId, 1, ONE_ROW, new StageOutput.Single(), Map.of());
+        startAttempt(0, 0, Map.of());
+        worker.listRunningAttempts().getFirst().evict();
+        startAttempt(new AttemptId(new TaskId(otherId, 1, 0), 0, 1, 0), Map.of(), true);
+
+        runAttempts();
+
+        assertThat(reports)
+                .filteredOn(AttemptFailed.class::isInstance)
+                .extracting(report -> ((AttemptFailed) report).failure().name())
+                .containsExactly(expectedErrorName);
     }
 
     @Test
@@ -382,10 +402,15 @@ class WorkerTest {
     }
 
     private void defineStage(int stageId, PlanNode root, StageOutput output, Map<Integer, List<SavedObject>> inputs) {
+        defineStage(QUERY_ID, stageId, root, output, inputs);
+    }
+
+    private void defineStage(
+            QueryId queryId, int stageId, PlanNode root, StageOutput output, Map<Integer, List<SavedObject>> inputs) {
         byte[] fragment = RecordCodec.encode(new Fragment(root, List.of(), output, 1 << 24));
         send(new DefineStage(
                 1,
-                QUERY_ID,
+                queryId,
                 stageId,
                 RecordCodec.encode(new StageDescriptor(
                         fragment,

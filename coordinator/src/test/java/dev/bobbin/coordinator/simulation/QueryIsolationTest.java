@@ -195,16 +195,19 @@ class QueryIsolationTest {
         assertThat(cluster.clients).allMatch(client -> client.failure == null);
     }
 
-    @Test
-    void taskThatIsEvictedTwiceKeepsItsRetryBudget() {
+    @ParameterizedTest
+    @CsvSource({"2,", "4,", "5, EXCEEDED_LOCAL_MEMORY_LIMIT"})
+    void evictedTaskKeepsItsRetryBudget(int evictionCount, String expectedErrorName) {
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
-        for (int evictionCount = 0; evictionCount < 2; evictionCount++) {
+        for (int index = 0; index < evictionCount; index++) {
+            int attemptCount = index + 1;
+            cluster.events.runUntil("the next attempt", 60_000, () -> cluster.startedAttempts.size() == attemptCount);
             cluster.events.runFor(1000);
             SimulatedCluster.StartedAttempt attempt = cluster.startedAttempts.getLast();
             attempt.worker().evictAttempt(attempt.attemptId());
         }
         cluster.runUntilDone(client);
-        assertThat(client.failure).isNull();
+        assertThat(client.failure == null ? null : client.failure.name()).isEqualTo(expectedErrorName);
     }
 
     @Test
