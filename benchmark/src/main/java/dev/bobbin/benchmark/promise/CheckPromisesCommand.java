@@ -102,7 +102,7 @@ public final class CheckPromisesCommand implements Callable<Integer> {
 
     List<Violation> findViolations(History history) {
         List<Violation> violations = new ArrayList<>(PromiseChecker.findViolations(
-                history, new Allowances(Set.copyOf(allowedErrorNames), allowReplicaLoss)));
+                history, new Allowances(Set.copyOf(allowedErrorNames), allowReplicaLoss, !faults.hasProxy())));
         if (checkTimes) {
             violations.addAll(TimeTarget.findViolations(history));
         }

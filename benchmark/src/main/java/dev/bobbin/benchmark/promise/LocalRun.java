@@ -165,7 +165,7 @@ final class LocalRun {
             problems.addAll(GrowthCheck.findGrowth(samples, log));
         }
         if (spanningRun != null) {
-            finishSpanningQuery(spanningRun);
+            finishSpanningQuery(clients, spanningRun);
         }
         load.stop();
         try {
@@ -211,13 +211,15 @@ final class LocalRun {
      * Removes the query's limit from {@code groupsFile}, which coordinators reload, so that its remaining tasks use every
      * thread.
      */
-    private void finishSpanningQuery(Future<Observation> spanningRun)
+    private void finishSpanningQuery(Clients clients, Future<Observation> spanningRun)
             throws IOException, InterruptedException, ExecutionException, SQLException {
         if (spanningRun.isDone()) {
             problems.add("the spanning query ended before the faults did");
         }
+        long limitEndMillis = Interval.readClockMillis();
         writeResourceGroups(List.of());
         Observation observation = spanningRun.get();
+        SpanningQuery.findLimitViolation(clients, observation, limitEndMillis).ifPresent(problems::add);
         observations.add(observation);
         log.printf("spanning query: %s: %s%n", observation.describe(), observation.attempts());
     }
@@ -227,7 +229,7 @@ final class LocalRun {
         tableAudits.add(table.auditTable());
         if (options.load.merges) {
             // The files of earlier snapshots hold further copies of updated and compacted rows.
-            return;
+            table.deleteReplacedFiles();
         }
         Thread.sleep(CLEAN_UP_DELAY.multipliedBy(2));
         tableAudits.add(table.auditFiles(options.stateDirectory));
@@ -274,9 +276,6 @@ final class LocalRun {
         }
         if (options.faults.damagesFiles(options.load)) {
             upOptions.addAll(FileDamage.createCatalogOptions(Files.createDirectories(damagedWarehouse)));
-        }
-        if (options.faults.fillsSpool()) {
-            upOptions.addAll(List.of("--set", "query.max-result-fraction=1"));
         }
         upOptions.addAll(options.deploymentOptions);
         upOptions.addAll(overrides);

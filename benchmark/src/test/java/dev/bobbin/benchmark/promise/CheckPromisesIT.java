@@ -45,6 +45,10 @@ class CheckPromisesIT {
                 new ArrayList<>(List.of("--state-dir", directory.toString(), "--max-live-queries", "2"));
         arguments.addAll(List.of("--seed", "1", "--fault-count", "4", "--faults", "kill_gateway", "--clients", "6"));
         arguments.addAll(List.of("--queries", "short_aggregate,ordered_pages", "--client-kinds", "http"));
+        // The stock clients run as other users, so that a query that one of them abandons takes none of the two slots.
+        String python = System.getProperty(ChildProcess.PYTHON_PROPERTY, "");
+        arguments.add("--short-clients");
+        arguments.addAll(python.isEmpty() ? List.of("jdbc") : List.of("jdbc,python", "--python", python));
         arguments.addAll(
                 List.of("--", "--workers", "2", "--worker-threads", "1", "--set", "query.result-retention=15s"));
 

@@ -2,47 +2,17 @@ package dev.bobbin.conformance.functions;
 
 import static dev.bobbin.core.type.SimpleType.JSON;
 
-import dev.bobbin.core.type.DecimalType;
-import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
-import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.Value;
-import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
-import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** Decides whether Bobbin's result is acceptable, given Trino's. docs/functions.md lists the exceptions. */
+/** Decides whether Bobbin's result is acceptable, given that of {@link ExpectedResults}. */
 final class KnownDifferences {
-    /** Patterns of {@code name[argument types] -> type (arguments)}. */
-    private static final List<Pattern> EXCLUDED_CASES = Stream.of(
-                    // Trino's time of day is a second too early before 1970, and its offset is wrong in the hours after
-                    // a transition.
-                    "\\$cast.*timestamp.* -> .*time\\(.*1969-12-31.*",
-                    "\\$cast.*timestamp.*zone.* -> .*time\\(\\d+\\) with time zone.*(America|Europe|Australia)/.*",
-                    // Trino misses these overflows.
-                    "\\$cast.*decimal.*-9223372036854775808.*",
-                    "(slice|width_bucket).*9223372036854775807.*",
-                    // A time that rounds up to midnight moves to the next day.
-                    "\\$cast.*time\\(.* -> .*timestamp.*59:59\\.9.*",
-                    // Trino keeps duplicates if the second array is empty.
-                    "array_except.*, \\[]\\)",
-                    // Bobbin ignores surrounding spaces, and the padding of a CHAR path.
-                    "\\$cast.*char.* -> .*(decimal|time\\().*' \\d.*",
-                    "json_\\w+\\[[^,]*, char.*",
-                    // Bobbin accepts every offset format of a TIME literal.
-                    "\\$cast.*char.* -> .*time\\(.*(-08|\\+0530).*",
-                    // Bobbin converts any JSON number to BOOLEAN.
-                    "\\$cast.*json.*boolean.*12345678901234567890.*",
-                    // Bobbin checks these arguments even when the result does not need them.
-                    "from_utf8\\[varbinary, \\w*int\\w*].*, (-\\d+|\\d{5,})\\)",
-                    "json_array_contains.*(NaN|Infinity)\\)")
-            .map(regex -> Pattern.compile(regex, Pattern.DOTALL))
-            .toList();
+    /** Trino's zoned timestamps end about 71,000 years from 1970. */
+    private static final int MAX_TRINO_YEAR_DISTANCE = 71_000;
 
     private KnownDifferences() {}
 
@@ -66,27 +36,14 @@ final class KnownDifferences {
         if (actual.hasFailed() && actual.errorName().startsWith("internal")) {
             return false;
         }
-        String description = call.name() + Expressions.getTypes(call.arguments()) + " -> " + call.type() + " "
-                + ValueComparison.format(
-                        RowType.of(Expressions.getTypes(call.arguments())), new Value.RowValue(arguments));
-        if (EXCLUDED_CASES.stream()
-                .anyMatch(pattern -> pattern.matcher(description).matches())) {
-            return true;
-        }
-        if (expected.hasFailed()) {
-            return expected.errorName().equals(TrinoFunctions.INTERNAL_ERROR)
-                    || (actual.hasFailed()
-                            ? isCaughtByTry(expected) == isCaughtByTry(actual)
-                            : arguments.contains(Value.NULL) || isAnsweredOnlyByBobbin(call));
+        if (!expected.hasFailed()) {
+            return !actual.hasFailed() && ValueComparison.areSame(call.type(), expected.value(), actual.value());
         }
         if (actual.hasFailed()) {
-            // Bobbin validates all bins. Trino misses some overflows of decimal quotients and casts, and returns
-            // wrapped values.
-            return call.name().equals("width_bucket")
-                    ? call.arguments().size() == 2
-                    : call.type() instanceof DecimalType type && exceedsPrecision(call, arguments, type);
+            return expected.errorName().equals(TrinoFunctions.INTERNAL_ERROR)
+                    || isCaughtByTry(expected) == isCaughtByTry(actual);
         }
-        return ValueComparison.areSame(call.type(), expected.value(), actual.value());
+        return Value.isNull(actual.value()) ? arguments.contains(Value.NULL) : exceedsTrinoYears(call, actual.value());
     }
 
     private static boolean isCaughtByTry(ScalarFuzzer.Result error) {
@@ -94,23 +51,11 @@ final class KnownDifferences {
                 .matches("DIVISION_BY_ZERO|INVALID_(CAST|FUNCTION)_ARGUMENT|NUMERIC_VALUE_OUT_OF_RANGE");
     }
 
-    /** Returns whether Trino refuses some arguments for which the result is well defined, as when an intermediate value overflows. */
-    private static boolean isAnsweredOnlyByBobbin(Call call) {
-        return (call.name().matches("\\$(add|subtract|multiply|divide|modulus)|mod")
-                        && call.type() instanceof DecimalType)
-                || call.name().matches("round|strpos|contains|date_add|parse_(presto_)?data_size");
-    }
-
-    private static boolean exceedsPrecision(Call call, List<Value> operands, DecimalType type) {
-        if (!call.name().matches("\\$(divide|cast)")
-                || !call.arguments().stream().map(Expression::type).allMatch(Types::isNumeric)) {
+    private static boolean exceedsTrinoYears(Call call, Value value) {
+        if (!(call.name().equals("date_add") && call.type() instanceof TimestampType type && type.withZone())) {
             return false;
         }
-        double[] numbers = IntStream.range(0, operands.size())
-                .mapToDouble(i -> Double.parseDouble(
-                        ValueComparison.format(call.arguments().get(i).type(), operands.get(i))))
-                .toArray();
-        return Math.abs(numbers[0] / (numbers.length > 1 ? numbers[1] : 1))
-                >= Math.pow(10, type.precision() - type.scale());
+        String text = ValueComparison.format(type, value);
+        return Math.abs(Long.parseLong(text.substring(0, text.indexOf('-', 1))) - 1970) > MAX_TRINO_YEAR_DISTANCE;
     }
 }

@@ -58,6 +58,14 @@ final class ScalarFuzzer {
 
     /** A value, or the name of an error code. */
     record Result(Value value, String errorName) {
+        static Result ofValue(Value value) {
+            return new Result(value, null);
+        }
+
+        static Result ofError(String errorName) {
+            return new Result(Value.NULL, errorName);
+        }
+
         boolean hasFailed() {
             return errorName != null;
         }
@@ -99,13 +107,11 @@ final class ScalarFuzzer {
         }
         List<Type> argumentTypes = name.equals(Operators.CAST) ? types.subList(0, 1) : types;
         Call call = new Call(name, Expressions.referenceAll(argumentTypes), expectedType);
-        checkRows(call, TrinoFunctions.createContext(timeZone), arguments -> {
-            try {
-                return new Result(trino.invoke(function, argumentTypes, arguments), null);
-            } catch (RuntimeException e) {
-                return new Result(Value.NULL, TrinoFunctions.getErrorName(e));
-            }
-        });
+        checkRows(
+                call,
+                TrinoFunctions.createContext(timeZone),
+                arguments -> new ExpectedResults(trino, call, arguments)
+                        .correctResult(trino.callFunction(function, argumentTypes, arguments)));
     }
 
     private Optional<Type> resolveInBobbin(List<Type> types) {

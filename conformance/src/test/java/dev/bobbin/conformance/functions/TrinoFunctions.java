@@ -2,8 +2,10 @@ package dev.bobbin.conformance.functions;
 
 import com.google.common.base.Throwables;
 import dev.bobbin.conformance.TrinoOracle;
+import dev.bobbin.conformance.functions.ScalarFuzzer.Result;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.functions.expression.EvaluationContext;
 import dev.bobbin.plan.expression.Operators;
@@ -92,6 +94,26 @@ final class TrinoFunctions {
                 ? metadata.resolveOperator(OPERATORS.get(name), trinoTypes)
                 : metadata.resolveBuiltinFunction(
                         name.equals("overlay") ? "$overlay" : name, TypeDescriptorProvider.fromTypes(trinoTypes));
+    }
+
+    Result castText(String text, Type target) {
+        return castValue(VarcharType.VARCHAR, target, Value.of(text));
+    }
+
+    Result castValue(Type source, Type target, Value value) {
+        return callFunction(resolve(Operators.CAST, List.of(source, target)), List.of(source), List.of(value));
+    }
+
+    Result callFunction(String name, List<Type> types, List<Value> arguments) {
+        return callFunction(resolve(name, types), types, arguments);
+    }
+
+    Result callFunction(ResolvedFunction function, List<Type> types, List<Value> arguments) {
+        try {
+            return Result.ofValue(invoke(function, types, arguments));
+        } catch (RuntimeException e) {
+            return Result.ofError(getErrorName(e));
+        }
     }
 
     /** Coerces the arguments to the function's parameter types and calls it. */

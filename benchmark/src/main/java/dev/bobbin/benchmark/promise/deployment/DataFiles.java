@@ -25,13 +25,16 @@ final class DataFiles {
 
     private DataFiles() {}
 
+    static List<Path> listSegments(Path directory) throws IOException {
+        return MoreFiles.listFiles(directory).stream()
+                .filter(file -> SEGMENT_EXTENSIONS.contains(MoreFiles.getFileExtension(file)))
+                .toList();
+    }
+
     /** Inverts one byte in every 16 KiB of the segment files. */
     static void corruptSegments(Path directory, RandomGenerator random) throws IOException {
         int firstPosition = random.nextInt(CORRUPTION_STRIDE_BYTES);
-        for (Path file : MoreFiles.listFiles(directory)) {
-            if (!SEGMENT_EXTENSIONS.contains(MoreFiles.getFileExtension(file))) {
-                continue;
-            }
+        for (Path file : listSegments(directory)) {
             try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
                 ByteBuffer value = ByteBuffer.allocate(1);
                 long size = channel.size();

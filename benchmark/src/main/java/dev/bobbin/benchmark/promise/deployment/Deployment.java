@@ -51,6 +51,18 @@ public final class Deployment implements AutoCloseable {
                 restart(node, true);
             }
         }
+        if (options.hasPartitions()) {
+            PacketFilter filter = createPacketFilter();
+            for (LocalNode node : filter.nodes()) {
+                filter.setGroupAtNextStart(node);
+                restart(node, false);
+            }
+        }
+    }
+
+    PacketFilter createPacketFilter() {
+        return new PacketFilter(
+                getNodes().stream().filter(node -> node.role() != Role.GATEWAY).toList());
     }
 
     private void limitLiveQueries(int maxCount) throws IOException, InterruptedException {

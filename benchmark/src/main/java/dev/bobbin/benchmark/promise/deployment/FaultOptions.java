@@ -6,6 +6,7 @@ import dev.bobbin.benchmark.promise.load.DurationConverter;
 import dev.bobbin.benchmark.promise.load.LoadOptions;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.cli.support.CommandException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class FaultOptions {
             arity = "0..1",
             paramLabel = "KIND",
             description =
-                    "Of ${COMPLETION-CANDIDATES} (default: all but fill_*, *_commit and rolling_restart; without a value: none).")
+                    "Of ${COMPLETION-CANDIDATES} (default: all but fill_*, stall_*, partition_*, *_commit and rolling_restart; without a value: none).")
     @Nullable
     List<FaultKind> kinds;
 
@@ -87,8 +88,12 @@ public final class FaultOptions {
         return damageFiles || load.hasExtremeClients();
     }
 
-    public boolean fillsSpool() {
-        return listKinds().contains(FaultKind.FILL_SPOOL);
+    public boolean hasProxy() {
+        return haproxyConfiguration != null;
+    }
+
+    boolean hasPartitions() {
+        return listKinds().stream().anyMatch(kind -> kind.getAction().isPartition());
     }
 
     public boolean isSoak() {
@@ -104,7 +109,13 @@ public final class FaultOptions {
         return kinds == null && hasSpanningQuery();
     }
 
-    public void validate(LoadOptions load) {
+    public void validate(LoadOptions load) throws IOException {
+        if (hasPartitions()) {
+            if (overlap) {
+                throw new CommandException("--faults partition_* cannot be combined with --overlap");
+            }
+            PacketFilter.requireIsolatedNetwork();
+        }
         for (FaultKind kind : listKinds()) {
             if (needsProxy(kind) && haproxyConfiguration == null) {
                 throw new CommandException("--faults " + kind + " needs --haproxy");
@@ -138,14 +149,12 @@ public final class FaultOptions {
 
     /** Clients survive the kill of a gateway only behind HAProxy, and a query survives only two losses of both replicas. */
     private boolean isDefault(FaultKind kind) {
-        boolean killsGateway = needsProxy(kind)
-                || kind == FaultKind.KILL_GATEWAY
-                || kind == FaultKind.WIPE_GATEWAY
-                || kind == FaultKind.DAMAGE_GATEWAY;
-        return !(killsGateway && haproxyConfiguration == null)
+        return !(kind.killsGateway() && haproxyConfiguration == null)
                 && !(kind.endangersReplicas() && hasSpanningQuery())
                 && !needsWriters(kind)
                 && kind.getAction() != Action.FILL_DISK
+                && kind.getAction() != Action.STALL_DISK
+                && !kind.getAction().isPartition()
                 && kind != FaultKind.FILL_SPOOL
                 && kind != FaultKind.ROLLING_RESTART;
     }

@@ -95,11 +95,12 @@ public record FaultSchedule(
         }
         long startMillis = Interval.readClockMillis();
         log.printf("%d ms: %s %s, outage %d ms%n", startMillis, kind, nodeIds, outage.toMillis());
+        ReplicaInventory inventory = new ReplicaInventory(kind, nodes);
         try {
-            new NodeFaultInjector(deployment, cluster, nodes, outage, log)
+            new NodeFaultInjector(deployment, cluster, nodes, outage, inventory, log)
                     .injectFault(kind.getAction(), clients, random);
         } finally {
-            faults.add(new Fault(kind, nodeIds, Interval.createUntilNow(startMillis)));
+            faults.add(new Fault(kind, nodeIds, Interval.createUntilNow(startMillis), inventory.getObjectsByQueryId()));
         }
         // A second fault before the repair could destroy the last replica, which P2 does not cover.
         deployment.awaitRepair(cluster);

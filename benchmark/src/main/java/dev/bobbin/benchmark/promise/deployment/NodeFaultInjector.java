@@ -6,6 +6,7 @@ import dev.bobbin.benchmark.promise.history.ClientKind;
 import dev.bobbin.benchmark.promise.history.ClientQuery;
 import dev.bobbin.benchmark.promise.history.FaultKind.Action;
 import dev.bobbin.benchmark.promise.history.Interval;
+import dev.bobbin.benchmark.promise.history.Observation.QueryError;
 import dev.bobbin.benchmark.promise.load.BackgroundThreads;
 import dev.bobbin.benchmark.promise.load.Clients;
 import dev.bobbin.cli.local.LocalNode;
@@ -26,7 +27,12 @@ import java.util.random.RandomGenerator;
 
 /** Applies one fault to {@code nodes}, and returns when they run again. */
 record NodeFaultInjector(
-        Deployment deployment, String cluster, List<LocalNode> nodes, Duration outage, PrintWriter log) {
+        Deployment deployment,
+        String cluster,
+        List<LocalNode> nodes,
+        Duration outage,
+        ReplicaInventory inventory,
+        PrintWriter log) {
     private static final double FULL_FRACTION = 0.95;
     /** Admission refuses earlier than {@link #FULL_FRACTION}, because of reservations and the repair headroom. */
     private static final double MIN_FULL_FRACTION = 0.85;
@@ -43,12 +49,18 @@ record NodeFaultInjector(
             case PAUSE -> {
                 pauseNodes();
                 deployment.getBreakpoint().release(nodes);
+                inventory.recordObjects();
                 Thread.sleep(outage);
                 resumeNodes();
             }
             case RESTART -> restartInTurn();
             case REVERT -> revertDisk();
-            case CORRUPT -> DataFiles.corruptSegments(SmallDisk.resolveDataDirectory(nodes.getFirst()), random);
+            case CORRUPT -> {
+                // The corruption destroys some headers, and the node stores new objects meanwhile.
+                inventory.recordObjects();
+                DataFiles.corruptSegments(SmallDisk.resolveDataDirectory(nodes.getFirst()), random);
+                inventory.recordObjects();
+            }
             case DAMAGE -> damageFile(random);
             case LOSE -> {
                 getProcesses().kill(nodes);
@@ -66,12 +78,45 @@ record NodeFaultInjector(
                 killGatewaysInResponse();
                 deployment.getProxy().getStore().start();
             }
+            case STALL_DISK -> stallDisk();
+            case PARTITION_TO_SPOOL -> partitionNetwork(nodes, deployment.getNodes(Role.SPOOL));
+            case PARTITION_TO_COORDINATORS -> partitionNetwork(nodes, deployment.getNodes(Role.COORDINATOR));
+            case PARTITION_INBOUND ->
+                partitionNetwork(deployment.createPacketFilter().nodes(), nodes);
         }
+    }
+
+    private void stallDisk() throws IOException, InterruptedException {
+        DiskStall stall = DiskStall.blockSyncs(nodes.getFirst());
+        try {
+            awaitRepairDuringFault();
+        } finally {
+            stall.releaseSyncs();
+        }
+    }
+
+    private void partitionNetwork(List<LocalNode> sources, List<LocalNode> destinations)
+            throws IOException, InterruptedException {
+        PacketFilter filter = deployment.createPacketFilter();
+        filter.dropPackets(sources, destinations);
+        try {
+            awaitRepairDuringFault();
+        } finally {
+            filter.removeRule();
+        }
+    }
+
+    /** Waits for the outage, and then requires a leader and two replicas of each object while the fault is still in effect. */
+    private void awaitRepairDuringFault() throws InterruptedException {
+        Thread.sleep(outage);
+        deployment.awaitRepair(cluster);
+        log.printf("  the leader is %s%n", getProcesses().awaitLeader(cluster).id());
     }
 
     private void killAndStart(boolean wipe) throws IOException, InterruptedException, ExecutionException {
         getProcesses().kill(nodes);
         deployment.getBreakpoint().release(nodes);
+        inventory.recordObjects();
         LocalNode first = nodes.getFirst();
         if (deployment.isSupervised(first)) {
             ProcessCluster.waitUntil(
@@ -94,6 +139,7 @@ record NodeFaultInjector(
             killAndStart(false);
         } else {
             getProcesses().kill(nodes);
+            inventory.recordObjects();
             log.println("  " + DataFiles.damageFile(node.getDataDirectory(), random));
             startNodes(false);
         }
@@ -174,16 +220,21 @@ record NodeFaultInjector(
             double fraction = measureSpoolFraction();
             maxFraction = Math.max(maxFraction, fraction);
             if (fraction < FULL_FRACTION && !refused) {
-                refused = clients.observeQuery(ClientKind.HTTP, createFiller(capacityBytes, fraction))
-                                .error()
-                        != null;
+                QueryError error = clients.observeQuery(ClientKind.HTTP, createFiller(capacityBytes, fraction))
+                        .error();
+                checkState(
+                        error == null || error.name().equals("SPOOL_CAPACITY_EXCEEDED"),
+                        "A result within its user's quota failed with %s",
+                        error);
+                refused = error != null;
             } else {
                 Thread.sleep(Duration.ofSeconds(1));
             }
         }
-        log.printf(
-                "  the spool is %.1f%% full, and was at most %.1f%% full%n",
-                100 * measureSpoolFraction(), 100 * maxFraction);
+        // This includes the result of the last filler.
+        double endFraction = measureSpoolFraction();
+        maxFraction = Math.max(maxFraction, endFraction);
+        log.printf("  the spool is %.1f%% full, and was at most %.1f%% full%n", 100 * endFraction, 100 * maxFraction);
         checkState(
                 maxFraction >= (refused ? MIN_FULL_FRACTION : FULL_FRACTION),
                 "fill_spool reached a fraction of only %s",
@@ -191,14 +242,17 @@ record NodeFaultInjector(
         ProcessCluster.waitUntil("the filler results have expired", () -> measureSpoolFraction() < FULL_FRACTION / 2);
     }
 
-    /** Returns a query whose result takes about a quarter of the space that is left to fill, and at least 1% of the spool. */
+    /**
+     * Returns a query whose result takes about a quarter of the space that is left to fill, and at least 1% of the spool. Its user has
+     * no other result, so it is within the default {@code query.max-result-fraction}.
+     */
     private static ClientQuery createFiller(long capacityBytes, double usedFraction) {
         double sizeBytes = capacityBytes * Math.max(0.01, (FULL_FRACTION - usedFraction) / 4);
         long sequenceLength = Math.clamp((long) Math.sqrt(sizeBytes / FILLER_ROW_BYTES), 1, MAX_SEQUENCE_LENGTH);
         String sql = """
             SELECT to_hex(sha256(to_big_endian_64(x * %1$d + y)))
             FROM UNNEST(sequence(1, %1$d)) a(x), UNNEST(sequence(1, %1$d)) b(y)""".formatted(sequenceLength);
-        return ClientQuery.create("filler", sql, Map.of());
+        return ClientQuery.create("filler", sql, Map.of()).withUser("filler-" + Interval.readClockMillis());
     }
 
     private double measureSpoolFraction() {

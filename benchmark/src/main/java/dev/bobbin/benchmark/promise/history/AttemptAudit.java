@@ -88,7 +88,7 @@ public record AttemptAudit(
         return task.stream().filter(ReportedAttempt::isSaved).skip(1).count();
     }
 
-    private static long countReruns(List<ReportedAttempt> task) {
+    static long countReruns(List<ReportedAttempt> task) {
         return task.stream()
                 .mapToLong(attempt -> countSavesBefore(task, attempt))
                 .reduce(countFurtherWinners(task), Math::max);

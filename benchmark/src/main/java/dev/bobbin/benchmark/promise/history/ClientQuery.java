@@ -35,6 +35,24 @@ public record ClientQuery(
         return user.startsWith(LIMITED_PREFIX);
     }
 
+    /** Returns whether the query spools only a few kilobytes. */
+    boolean isSmall() {
+        return name.equals("short_aggregate");
+    }
+
+    boolean changesTable() {
+        return sql.startsWith("INSERT ") || canConflict();
+    }
+
+    /** Returns whether the statement replaces rows or files, so that a concurrent commit can fail it. */
+    boolean canConflict() {
+        return sql.startsWith("MERGE ") || isOptimize();
+    }
+
+    boolean isOptimize() {
+        return sql.endsWith(" EXECUTE optimize");
+    }
+
     /** Returns false for a statement that only changes a catalog. */
     boolean needsTasks() {
         return !sql.startsWith("CREATE SCHEMA ") && !sql.startsWith("DROP TABLE ");

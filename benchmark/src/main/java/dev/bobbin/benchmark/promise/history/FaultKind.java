@@ -50,7 +50,14 @@ public enum FaultKind {
     RESTART_GATEWAY(Action.RESTART, Target.GATEWAY),
     KILL_GATEWAYS_IN_RESPONSE(Action.KILL_IN_RESPONSE, Target.ALL_GATEWAYS),
     KILL_GATEWAYS_WITHOUT_STORE(Action.KILL_WITHOUT_STORE, Target.ALL_GATEWAYS),
-    ROLLING_RESTART(Action.RESTART, Target.ALL_NODES);
+    ROLLING_RESTART(Action.RESTART, Target.ALL_NODES),
+    STALL_LEADER_DISK(Action.STALL_DISK, Target.LEADER),
+    STALL_SPOOL_DISK(Action.STALL_DISK, Target.SPOOL),
+    PARTITION_LEADER_TO_SPOOL(Action.PARTITION_TO_SPOOL, Target.LEADER),
+    PARTITION_WORKER_TO_SPOOL(Action.PARTITION_TO_SPOOL, Target.WORKER),
+    PARTITION_LEADER_TO_STANDBYS(Action.PARTITION_TO_COORDINATORS, Target.LEADER),
+    PARTITION_TO_LEADER(Action.PARTITION_INBOUND, Target.LEADER),
+    PARTITION_TO_SPOOL_NODE(Action.PARTITION_INBOUND, Target.SPOOL);
 
     /** A node that is killed starts again after the outage. */
     public enum Action {
@@ -77,7 +84,19 @@ public enum FaultKind {
         /** Kills one gateway after another, each while it has sent only a part of a page. */
         KILL_IN_RESPONSE,
         /** Like {@link #KILL_IN_RESPONSE}, while PostgreSQL is down. */
-        KILL_WITHOUT_STORE
+        KILL_WITHOUT_STORE,
+        /** Blocks every sync. */
+        STALL_DISK,
+        /** Drops the packets of the connections that the node opens to spool nodes. */
+        PARTITION_TO_SPOOL,
+        /** Drops the packets of the connections that the node opens to coordinators. */
+        PARTITION_TO_COORDINATORS,
+        /** Drops the packets of the RPC connections that other nodes open to the node. */
+        PARTITION_INBOUND;
+
+        public boolean isPartition() {
+            return this == PARTITION_TO_SPOOL || this == PARTITION_TO_COORDINATORS || this == PARTITION_INBOUND;
+        }
     }
 
     /** All but the gateways and {@link #ALL_NODES} are nodes of one cluster. */
@@ -139,13 +158,18 @@ public enum FaultKind {
                 || target == Target.ALL_NODES;
     }
 
-    boolean exhaustsSpool() {
-        return this == FILL_SPOOL || this == FILL_ALL_DISKS;
+    /** Small queries have spool space that results do not fill. */
+    boolean exhaustsSpool(ClientQuery query) {
+        return (this == FILL_SPOOL && !query.isSmall()) || this == FILL_ALL_DISKS;
     }
 
-    /** Returns whether a query may have to wait until the fault ends. */
-    boolean stopsCluster() {
-        return this == KILL_QUORUM || this == KILL_ALL_COORDINATORS || this == WIPE_ALL_SPOOLS || exhaustsSpool();
+    /** Returns whether {@code query} may have to wait until the fault ends. */
+    boolean stopsQuery(ClientQuery query) {
+        return this == KILL_QUORUM || this == KILL_ALL_COORDINATORS || this == WIPE_ALL_SPOOLS || exhaustsSpool(query);
+    }
+
+    public boolean killsGateway() {
+        return target == Target.ALL_GATEWAYS || this == KILL_GATEWAY || this == WIPE_GATEWAY || this == DAMAGE_GATEWAY;
     }
 
     @Override

@@ -33,6 +33,10 @@ public record Observation(
     /** A response with rows, or a response to a repeated request for those rows. */
     public record PageFetch(String path, String queryId, Answer rows) {}
 
+    public boolean hasConflict() {
+        return error != null && error.name().equals("TRANSACTION_CONFLICT");
+    }
+
     public Observation withAttempts(AttemptAudit audit) {
         return new Observation(
                 client, query, queryIds, interval, stalls, silences, answer, cancel, error, pageFetches, audit);

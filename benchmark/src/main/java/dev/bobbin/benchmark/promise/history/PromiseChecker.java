@@ -8,19 +8,24 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Compares a history with the promises. It is a pure function of the history. */
 public final class PromiseChecker {
     private static final long MAX_STALL_MILLIS = 60_000;
     private static final int MAX_FAILED_ATTEMPT_COUNT = 5;
-    private static final Set<String> REPLICA_LOSS_ERRORS = Set.of("SAVED_OUTPUT_LOST", "RESULT_LOST");
+    private static final int FATAL_LOSS_COUNT = 3;
+    /** How the JDBC driver and the Python client report a connection that was closed before the end of its response. */
+    private static final Pattern TRUNCATED_RESPONSE = Pattern.compile(
+            "unexpected end of stream|EOFException|Connection reset|Broken pipe|Connection broken|Connection aborted");
 
     /**
      * What the operator's own faults or settings allow, beyond the faults in the history.
      *
      * @param replicaLoss whether both replicas of an object may be lost at any time
+     * @param truncatedResponses whether no proxy hides the truncated response of a killed gateway from the stock clients
      */
-    public record Allowances(Set<String> errorNames, boolean replicaLoss) {}
+    public record Allowances(Set<String> errorNames, boolean replicaLoss, boolean truncatedResponses) {}
 
     private final History history;
     private final StallTimes stallTimes;
@@ -64,9 +69,10 @@ public final class PromiseChecker {
             }
             return;
         }
-        // A cancel or the loss of a saved result may interrupt the delivery of rows.
+        // A cancel, the loss of a saved result or a truncated response may interrupt the delivery of rows.
         if ((observation.cancel() != CancellationOutcome.NONE && error.name().equals("USER_CANCELED"))
-                || (error.name().equals("RESULT_LOST") && mayLoseBothReplicas(observation))) {
+                || (error.name().equals("RESULT_LOST") && allowsLosses(observation, 1))
+                || isTruncatedByGatewayKill(observation, error)) {
             return;
         }
         if (error.name().equals("TASK_RETRIES_EXHAUSTED")) {
@@ -83,11 +89,12 @@ public final class PromiseChecker {
     private boolean isErrorAllowed(Observation observation, String errorName) {
         return allowances.errorNames().contains(errorName)
                 || observation.query().allowedErrorNames().contains(errorName)
-                || (REPLICA_LOSS_ERRORS.contains(errorName) && mayLoseBothReplicas(observation))
+                || (errorName.equals("SAVED_OUTPUT_LOST") && allowsLosses(observation, FATAL_LOSS_COUNT))
+                || (observation.hasConflict() && overlapsConflictingCommit(observation))
                 || (errorName.equals("SPOOL_CAPACITY_EXCEEDED")
                         && history.listFaultsDuring(observation).stream()
                                 .map(Fault::kind)
-                                .anyMatch(FaultKind::exhaustsSpool));
+                                .anyMatch(kind -> kind.exhaustsSpool(observation.query())));
     }
 
     private void checkRetryBudget(Observation observation, QueryError error) {
@@ -112,17 +119,13 @@ public final class PromiseChecker {
             return;
         }
         // The return of an absent replica cancels its recomputation, which leaves an attempt after the winner.
-        boolean absence = history.listFaultsDuring(observation).stream()
-                .anyMatch(fault -> fault.kind().makesBothReplicasAbsent());
-        if ((absence ? attempts.excessWinnerCount() : attempts.rerunTaskCount()) > 0) {
+        ReplicaEvidence evidence = new ReplicaEvidence(history, observation);
+        if ((evidence.hasAbsentObject() ? attempts.excessWinnerCount() : attempts.rerunTaskCount()) > 0) {
             reportViolation(
                     Promise.P2, observation, attempts.rerunTaskCount() + " tasks ran again after they were saved");
-        }
-        if (attempts.recomputedTaskCount() > 0 && !absence && !mayLoseBothReplicas(observation)) {
-            reportViolation(
-                    Promise.P2,
-                    observation,
-                    attempts.recomputedTaskCount() + " tasks were recomputed although a replica survived");
+        } else if (!allowances.replicaLoss()) {
+            evidence.findUnexplainedRecomputation(attempts)
+                    .ifPresent(problem -> reportViolation(Promise.P2, observation, problem));
         }
         // In a query that succeeded, the last of a task's attempts did not fail.
         if (attempts.maxFailedCount() > MAX_FAILED_ATTEMPT_COUNT - (observation.error() == null ? 1 : 0)) {
@@ -170,21 +173,41 @@ public final class PromiseChecker {
         if (!covered) {
             violations.add(new Violation(Promise.COVERAGE, "the history has no query, or none during a fault"));
         }
+        history.observations().stream()
+                .filter(Observation::hasConflict)
+                .map(observation -> observation.query().name())
+                .distinct()
+                .filter(name -> history.observations().stream()
+                        .noneMatch(other ->
+                                other.error() == null && other.query().name().equals(name)))
+                .forEach(name ->
+                        violations.add(new Violation(Promise.COVERAGE, name + " had conflicts and never succeeded")));
     }
 
-    /** A corrupt replica stays unnoticed until it is read, so a later fault of another spool node may take the last good one. */
-    private boolean mayLoseBothReplicas(Observation observation) {
-        List<Fault> faults = history.listFaultsDuring(observation).stream()
-                .filter(fault -> fault.kind().affectsSpool())
-                .toList();
-        return allowances.replicaLoss()
-                || faults.stream().anyMatch(fault -> fault.kind() == FaultKind.WIPE_ALL_SPOOLS)
-                || faults.stream()
-                        .filter(fault -> fault.kind().corruptsReplicas())
-                        .anyMatch(corruption -> faults.stream()
-                                .anyMatch(other -> !other.nodeIds().equals(corruption.nodeIds())
-                                        && other.interval().endMillis()
-                                                >= corruption.interval().startMillis()));
+    private boolean allowsLosses(Observation observation, int lossCount) {
+        return allowances.replicaLoss() || new ReplicaEvidence(history, observation).countMaxLosses() >= lossCount;
+    }
+
+    /** Each user writes to tables of their own. An INSERT does not conflict with {@code optimize}. */
+    private boolean overlapsConflictingCommit(Observation observation) {
+        ClientQuery query = observation.query();
+        return query.canConflict()
+                && history.observations().stream()
+                        .filter(other ->
+                                other.error() == null && other.interval().overlaps(observation.interval()))
+                        .map(Observation::query)
+                        .anyMatch(other -> other.user().equals(query.user())
+                                && (query.isOptimize() ? other.canConflict() : other.changesTable()));
+    }
+
+    private boolean isTruncatedByGatewayKill(Observation observation, QueryError error) {
+        return allowances.truncatedResponses()
+                && observation.client() != ClientKind.HTTP
+                && error.name().equals(QueryError.UNNAMED)
+                && TRUNCATED_RESPONSE.matcher(error.message()).find()
+                && history.faults().stream()
+                        .anyMatch(fault ->
+                                fault.kind().killsGateway() && fault.interval().overlaps(observation.interval()));
     }
 
     private void reportViolation(Promise promise, Observation observation, String problem) {

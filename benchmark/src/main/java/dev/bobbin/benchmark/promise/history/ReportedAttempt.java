@@ -10,7 +10,11 @@ public record ReportedAttempt(
         boolean speculative,
         Interval interval,
         @Nullable String error) {
-    boolean isSaved() {
+    int parseStageId() {
+        return Integer.parseInt(taskId.substring(0, taskId.indexOf('.')));
+    }
+
+    public boolean isSaved() {
         return state.equals("SAVED");
     }
 

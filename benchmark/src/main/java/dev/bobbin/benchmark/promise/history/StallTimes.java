@@ -33,7 +33,7 @@ final class StallTimes {
     /** Returns the observation's longest stall, less the time in which a fault stopped its whole cluster. */
     long measureLongestStallMillis(Observation observation) {
         List<Interval> stops = history.listFaultsDuring(observation).stream()
-                .filter(fault -> fault.kind().stopsCluster())
+                .filter(fault -> fault.kind().stopsQuery(observation.query()))
                 .map(Fault::interval)
                 .toList();
         return listStalls(observation).stream()

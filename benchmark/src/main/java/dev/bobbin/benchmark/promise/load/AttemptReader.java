@@ -5,20 +5,25 @@ import dev.bobbin.benchmark.promise.history.Interval;
 import dev.bobbin.benchmark.promise.history.ReportedAttempt;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** Reads a query's report from the cluster that owns it. Unlike a system table, that needs no task and no spool space. */
 record AttemptReader(GatewayConnection connection) {
     AttemptAudit readAudit(String user, String queryId) throws IOException, InterruptedException {
         JsonNode report = readReport(user, queryId);
+        return AttemptAudit.summarize(
+                parseAttempts(report),
+                report.requiredAt("/statistics/recomputedTaskCount").asLong());
+    }
+
+    static List<ReportedAttempt> parseAttempts(JsonNode report) {
         // One offset for all attempts keeps their order exact.
         long offsetMillis = Interval.convertEpochMillis(0);
-        return AttemptAudit.summarize(
-                report.required("attempts")
-                        .valueStream()
-                        .map(attempt -> parseAttempt(attempt, offsetMillis))
-                        .toList(),
-                report.requiredAt("/statistics/recomputedTaskCount").asLong());
+        return report.required("attempts")
+                .valueStream()
+                .map(attempt -> parseAttempt(attempt, offsetMillis))
+                .toList();
     }
 
     JsonNode readReport(String user, String queryId) throws IOException, InterruptedException {

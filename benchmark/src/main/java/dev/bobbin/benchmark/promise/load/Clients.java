@@ -6,6 +6,7 @@ import dev.bobbin.benchmark.promise.history.ClientKind;
 import dev.bobbin.benchmark.promise.history.ClientQuery;
 import dev.bobbin.benchmark.promise.history.Observation;
 import dev.bobbin.benchmark.promise.history.Observation.QueryError;
+import dev.bobbin.benchmark.promise.history.ReportedAttempt;
 import dev.bobbin.benchmark.promise.load.ProtocolClient.Behavior;
 import dev.bobbin.cli.support.CommandException;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** Runs a query through any kind of client, and returns what that client received. It is thread-safe. */
 public final class Clients implements AutoCloseable {
@@ -89,10 +91,16 @@ public final class Clients implements AutoCloseable {
     }
 
     long readCpuMillis(Observation observation) throws IOException, InterruptedException {
+        return readReport(observation).requiredAt("/statistics/cpuMillis").asLong();
+    }
+
+    List<ReportedAttempt> readAttempts(Observation observation) throws IOException, InterruptedException {
+        return AttemptReader.parseAttempts(readReport(observation));
+    }
+
+    private JsonNode readReport(Observation observation) throws IOException, InterruptedException {
         return new AttemptReader(connection)
-                .readReport(observation.query().user(), observation.queryIds().getFirst())
-                .requiredAt("/statistics/cpuMillis")
-                .asLong();
+                .readReport(observation.query().user(), observation.queryIds().getFirst());
     }
 
     private synchronized PythonClient takePythonClient() throws IOException {

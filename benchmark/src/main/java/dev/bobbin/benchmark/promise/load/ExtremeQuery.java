@@ -28,12 +28,14 @@ record ExtremeQuery(ClientQuery query, Behavior behavior, long expectedValue) {
         LONG_IN_LIST,
         LARGE_UNION,
         DEEP_NESTING,
+        DEEP_RECURSION,
         LARGE_AGGREGATE_STATE,
         LARGE_VALUE,
         ABANDONED_RESULT,
         SPILL_PAST_LIMIT,
         ENDLESS_SHUFFLE,
         ENDLESS_PLANNING,
+        ENDLESS_RECURSION,
         ENDLESS_JOIN,
         ENDLESS_ROW_PATTERN,
         ENDLESS_LAMBDA;
@@ -102,6 +104,13 @@ record ExtremeQuery(ClientQuery query, Behavior behavior, long expectedValue) {
                         COUNT_NATIONS + "abs(".repeat(size * 50) + "n_nationkey" + ")".repeat(size * 50) + " >= 0",
                         NATION_COUNT,
                         "STACK_OVERFLOW");
+            case DEEP_RECURSION ->
+                new ExtremeQuery(
+                        createQuery(kind, 991, """
+                WITH RECURSIVE t(n) AS (SELECT min(n_nationkey) FROM tpch.tiny.nation UNION ALL
+                    SELECT n + 1 FROM t JOIN tpch.sf1.customer ON c_custkey = n + 1 WHERE n < 990) SELECT count(*) FROM t""", Map.of("max_recursion_depth", "1000"), "QUERY_HAS_TOO_MANY_STAGES"),
+                        Behavior.READ_AGAIN,
+                        991);
             case LARGE_AGGREGATE_STATE ->
                 createFinite(
                         kind,
@@ -133,7 +142,11 @@ record ExtremeQuery(ClientQuery query, Behavior behavior, long expectedValue) {
             case ENDLESS_SHUFFLE -> createEndless(kind, random, Map.of(), """
                 SELECT max(r) FROM (SELECT rank() OVER (ORDER BY a.c_comment || b.c_comment || c.c_comment) r
                 FROM tpch.tiny.customer a, tpch.tiny.customer b, tpch.tiny.customer c)""");
-            case ENDLESS_PLANNING -> createEndless(kind, random, Map.of("max_recursion_depth", "130"), """
+            // The planner folds this constant, which takes 10^12 steps.
+            case ENDLESS_PLANNING -> createEndless(kind, random, Map.of(), COUNT_NATIONS + """
+                n_nationkey < reduce(sequence(1, 10000), BIGINT '1', (s, x) -> reduce(sequence(1, 10000), s,
+                    (t, y) -> reduce(sequence(1, 10000), t, (u, z) -> (u * z + x + y) % 1000003, u -> u), t -> t), s -> s)""");
+            case ENDLESS_RECURSION -> createEndless(kind, random, Map.of("max_recursion_depth", "130"), """
                 WITH RECURSIVE t(n) AS (VALUES 1 UNION ALL
                     SELECT n + 1 FROM t WHERE n < 129)
                 SELECT sum(n % c_custkey) FROM t, tpch.sf1000.customer""");

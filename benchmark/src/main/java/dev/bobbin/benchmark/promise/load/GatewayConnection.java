@@ -3,6 +3,7 @@ package dev.bobbin.benchmark.promise.load;
 import dev.bobbin.benchmark.promise.history.Interval;
 import dev.bobbin.http.Json;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -11,8 +12,13 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Sends each request to the next gateway in turn, and repeats it as the protocol's clients do. */
@@ -22,6 +28,8 @@ final class GatewayConnection implements AutoCloseable {
 
     private static final Set<Integer> RETRIED_STATUSES = Set.of(502, 503, 504);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    /** {@link #REQUEST_TIMEOUT} ends with the response's headers. This one includes its body. */
+    private static final Duration RESPONSE_TIMEOUT = REQUEST_TIMEOUT.plusSeconds(10);
 
     /** Each HTTP client has one selector thread for all its sockets, which hundreds of queries would saturate. */
     private static final int HTTP_CLIENT_COUNT = 16;
@@ -56,14 +64,22 @@ final class GatewayConnection implements AutoCloseable {
             boolean isLastTry = Interval.readClockMillis() > deadlineMillis;
             HttpRequest request = builder.uri(takeServer().resolve(path)).build();
             HttpResponse<String> response = null;
+            Future<HttpResponse<String>> exchange = httpClients
+                    .get(Math.floorMod(sendCount.getAndIncrement(), HTTP_CLIENT_COUNT))
+                    .sendAsync(request, BodyHandlers.ofString());
             try {
-                response = httpClients
-                        .get(Math.floorMod(sendCount.getAndIncrement(), HTTP_CLIENT_COUNT))
-                        .send(request, BodyHandlers.ofString());
-            } catch (IOException e) {
-                if (isLastTry) {
-                    throw e;
+                response = exchange.get(RESPONSE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            } catch (TimeoutException e) {
+                throw new IOException(
+                        "The response body of %s did not end within %d s"
+                                .formatted(request, RESPONSE_TIMEOUT.toSeconds()),
+                        e);
+            } catch (ExecutionException e) {
+                if (isLastTry || !isRetryable(e.getCause())) {
+                    throw new IOException("%s failed: %s".formatted(request, e.getCause()), e);
                 }
+            } finally {
+                exchange.cancel(true);
             }
             if (response != null && response.statusCode() == expectedStatus) {
                 return response.body();
@@ -73,6 +89,11 @@ final class GatewayConnection implements AutoCloseable {
             }
             Thread.sleep(RETRY_DELAY);
         }
+    }
+
+    /** The stock clients fail if their only address refuses a connection, so this one does too. */
+    private boolean isRetryable(@Nullable Throwable failure) {
+        return failure instanceof ConnectException ? servers.size() > 1 : failure instanceof IOException;
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ public final class InsertTable {
     private static final String OPTIMIZE_NAME = "optimize";
     private static final String SCHEMA = "iceberg.promise_check";
     private static final long ROW_COUNT = 15_000;
+    private static final int MAX_SUBMISSION_COUNT = 10;
     private static final Content EXPECTED = new Content(ROW_COUNT, ROW_COUNT, ROW_COUNT * (ROW_COUNT + 1) / 2);
 
     private final Clients clients;
@@ -72,19 +74,23 @@ public final class InsertTable {
         return observation;
     }
 
-    /** Adds a batch, and permutes the keys of the first one. That keeps its content only if each row is updated exactly once. */
-    Observation mergeBatch(ClientKind kind, Behavior behavior) throws InterruptedException {
+    /**
+     * Adds a batch, and permutes the keys of the first one. That keeps its content only if each row is updated exactly once. The new
+     * batch matches no row, so the audit finds it twice if a submission that reported a conflict has committed.
+     */
+    List<Observation> mergeBatch(ClientKind kind, Behavior behavior) throws InterruptedException {
         long batch = batchCount.incrementAndGet();
         String sql = """
     MERGE INTO %s.%s t USING (SELECT batch, c_custkey AS id FROM tpch."sf0.1".customer, (VALUES 1, %d) b(batch)) s
-    ON t.batch = s.batch AND t.id = s.id WHEN MATCHED THEN UPDATE SET id = t.id %% %d + 1
+    ON t.batch = s.batch AND t.id = s.id AND s.batch = 1 WHEN MATCHED THEN UPDATE SET id = t.id %% %d + 1
     WHEN NOT MATCHED THEN INSERT VALUES (s.batch, s.id, s.id %% 3)""".formatted(SCHEMA, name, batch, ROW_COUNT);
-        Observation observation = observeUntilNoConflict(kind, ClientQuery.create(MERGE_NAME, sql, Map.of()), behavior);
-        insertsByBatch.put(batch, observation);
-        return observation;
+        List<Observation> submissions =
+                observeUntilNoConflict(kind, ClientQuery.create(MERGE_NAME, sql, Map.of()), behavior);
+        insertsByBatch.put(batch, submissions.getLast());
+        return submissions;
     }
 
-    Observation optimizeTable() throws InterruptedException {
+    List<Observation> optimizeTable() throws InterruptedException {
         return observeUntilNoConflict(
                 ClientKind.HTTP,
                 ClientQuery.create(
@@ -92,13 +98,22 @@ public final class InsertTable {
                 Behavior.READ_ONCE);
     }
 
-    /** A conflict must have no effect. If it had one, the audit finds the batch twice. */
-    private Observation observeUntilNoConflict(ClientKind kind, ClientQuery query, Behavior behavior)
+    /** Returns every submission. All but the last failed with a conflict. */
+    private List<Observation> observeUntilNoConflict(ClientKind kind, ClientQuery query, Behavior behavior)
             throws InterruptedException {
-        while (true) {
-            Observation observation = clients.observeQuery(kind, query, behavior);
-            if (observation.error() == null || !observation.error().name().equals("TRANSACTION_CONFLICT")) {
-                return observation;
+        List<Observation> observations = new ArrayList<>();
+        do {
+            observations.add(clients.observeQuery(kind, query, behavior));
+        } while (observations.getLast().hasConflict() && observations.size() < MAX_SUBMISSION_COUNT);
+        return observations;
+    }
+
+    /** Leaves each row in one data file, and no delete file. A file that no snapshot has listed stays, for the audit to find. */
+    public void deleteReplacedFiles() throws SQLException {
+        try (Connection connection = clients.openJdbcConnection();
+                Statement statement = connection.createStatement()) {
+            for (String procedure : List.of("optimize", "expire_snapshots(retention_threshold => '0s')")) {
+                statement.execute("ALTER TABLE %s.%s EXECUTE %s".formatted(SCHEMA, name, procedure));
             }
         }
     }
@@ -118,7 +133,10 @@ public final class InsertTable {
                 Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
             Path directory =
                     directories.findFirst().orElseThrow(() -> new IOException("No directory of table " + name));
-            return readAudit("the data files", connection, "read_parquet('%s/**/*.parquet')".formatted(directory));
+            return readAudit(
+                    "the data files",
+                    connection,
+                    "read_parquet('%s/**/*.parquet', union_by_name = true)".formatted(directory));
         }
     }
 

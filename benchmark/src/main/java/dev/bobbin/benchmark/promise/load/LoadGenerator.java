@@ -1,6 +1,7 @@
 package dev.bobbin.benchmark.promise.load;
 
 import dev.bobbin.benchmark.promise.history.Answer;
+import dev.bobbin.benchmark.promise.history.AttemptAudit;
 import dev.bobbin.benchmark.promise.history.ClientKind;
 import dev.bobbin.benchmark.promise.history.ClientQuery;
 import dev.bobbin.benchmark.promise.history.Observation;
@@ -28,6 +29,7 @@ public final class LoadGenerator {
     private static final double OPTIMIZE_RATE = 0.3;
     private static final int MAX_CANCEL_POLL_INDEX = 3;
     private static final Duration CLIENT_START_INTERVAL = Duration.ofMillis(20);
+    private static final Duration SHORT_CLIENT_THINK_TIME = Duration.ofMillis(500);
     private static final Duration LONG_QUERY_TIMEOUT = Duration.ofHours(6);
 
     private final LoadOptions options;
@@ -58,6 +60,7 @@ public final class LoadGenerator {
         List<ReferenceAnswer> references = new ArrayList<>();
         Set<ClientKind> kinds = EnumSet.of(ClientKind.HTTP);
         kinds.addAll(options.getClientKinds());
+        kinds.addAll(options.shortClientKinds);
         for (ClientQuery query : listWorkload()) {
             for (ClientKind kind : kinds) {
                 references.add(new ReferenceAnswer(
@@ -110,9 +113,9 @@ public final class LoadGenerator {
             startLoop(random, writerRandom -> {
                 observations.add(table.insertBatch(kind, pickBehavior(writerRandom)));
                 if (options.merges) {
-                    observations.add(table.mergeBatch(kind, pickBehavior(writerRandom)));
+                    observations.addAll(table.mergeBatch(kind, pickBehavior(writerRandom)));
                     if (writerRandom.nextDouble() < OPTIMIZE_RATE) {
-                        observations.add(table.optimizeTable());
+                        observations.addAll(table.optimizeTable());
                     }
                 }
                 waitThinkTime(writerRandom);
@@ -126,6 +129,16 @@ public final class LoadGenerator {
         }
         for (int index = 0; index < options.detachedClientCount; index++) {
             startLoop(random, this::runDetachedQuery);
+        }
+        for (ClientKind kind : options.shortClientKinds) {
+            startLoop(random, clientRandom -> {
+                observations.add(clients.observeQuery(
+                        kind,
+                        pickRandomly(options.shortQueries, clientRandom)
+                                .toQuery()
+                                .withUser("short-" + kind)));
+                Thread.sleep(SHORT_CLIENT_THINK_TIME);
+            });
         }
         if (options.shortQueryRate > 0) {
             startLoop(random, this::startShortQuery);
@@ -150,7 +163,11 @@ public final class LoadGenerator {
         List<String> problems = new ArrayList<>();
         for (ExtremeQuery.Kind kind : ExtremeQuery.Kind.values()) {
             if (kind.isEndless() && options.extremeClientCount > 0) {
-                runExtremeQuery(ExtremeQuery.create(kind, random));
+                AttemptAudit attempts =
+                        runExtremeQuery(ExtremeQuery.create(kind, random)).attempts();
+                if (kind == ExtremeQuery.Kind.ENDLESS_PLANNING && (attempts == null || attempts.attemptCount() > 0)) {
+                    problems.add("%s was not canceled during planning: %s".formatted(kind, attempts));
+                }
                 finder.findBusyThreads()
                         .forEach(thread -> problems.add(thread + " computes after the cancel of " + kind));
             }
@@ -194,7 +211,7 @@ public final class LoadGenerator {
         if (options.clientCount > 0 || options.detachedClientCount > 0) {
             workload.addAll(options.queries);
         }
-        if (options.shortQueryRate > 0) {
+        if (options.shortQueryRate > 0 || !options.shortClientKinds.isEmpty()) {
             workload.addAll(options.shortQueries);
         }
         if (options.burstQueryCount > 0) {
@@ -225,9 +242,11 @@ public final class LoadGenerator {
                         .withStartMillis(submission.interval().startMillis()));
     }
 
-    private void runExtremeQuery(ExtremeQuery extreme) throws InterruptedException {
+    private Observation runExtremeQuery(ExtremeQuery extreme) throws InterruptedException {
         extremeReferences.addAll(extreme.listReferences());
-        observations.add(clients.observeQuery(ClientKind.HTTP, extreme.query(), extreme.behavior()));
+        Observation observation = clients.observeQuery(ClientKind.HTTP, extreme.query(), extreme.behavior());
+        observations.add(observation);
+        return observation;
     }
 
     private static Behavior pickBehavior(SplittableRandom random) {

@@ -71,6 +71,13 @@ public final class LoadOptions {
             description = "What they run (default: short_aggregate).")
     List<WorkloadQuery> shortQueries = List.of(WorkloadQuery.SHORT_AGGREGATE);
 
+    @Option(
+            names = "--short-clients",
+            split = ",",
+            paramLabel = "KIND",
+            description = "Further clients that repeat those short queries, each as its own user (default: none).")
+    List<ClientKind> shortClientKinds = List.of();
+
     @Option(names = "--long-queries", paramLabel = "N", description = "Clients that repeat a large join (default: 0).")
     int longQueryCount;
 
@@ -126,7 +133,13 @@ public final class LoadOptions {
     }
 
     public int countConcurrentClients() {
-        return clientCount + writerCount + longQueryCount + burstQueryCount + extremeClientCount + detachedClientCount;
+        return clientCount
+                + writerCount
+                + longQueryCount
+                + burstQueryCount
+                + extremeClientCount
+                + detachedClientCount
+                + shortClientKinds.size();
     }
 
     public void validate() {
@@ -146,6 +159,9 @@ public final class LoadOptions {
         }
         if (pythonInterpreter == null && getClientKinds().contains(ClientKind.PYTHON)) {
             throw new CommandException("--client-kinds python needs --python");
+        }
+        if (pythonInterpreter == null && shortClientKinds.contains(ClientKind.PYTHON)) {
+            throw new CommandException("--short-clients python needs --python");
         }
     }
 

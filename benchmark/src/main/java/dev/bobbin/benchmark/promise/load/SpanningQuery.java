@@ -1,11 +1,14 @@
 package dev.bobbin.benchmark.promise.load;
 
 import dev.bobbin.benchmark.promise.history.ClientKind;
+import dev.bobbin.benchmark.promise.history.Interval;
 import dev.bobbin.benchmark.promise.history.Observation;
 import dev.bobbin.benchmark.promise.history.ReferenceAnswer;
+import dev.bobbin.benchmark.promise.history.ReportedAttempt;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** A query with more work than one thread does in a given time. Its user must be limited to one attempt at a time. */
 public final class SpanningQuery {
@@ -40,6 +43,27 @@ public final class SpanningQuery {
 
     public List<ReferenceAnswer> computeReferences() {
         return checksum.computeReferences();
+    }
+
+    /**
+     * Checks that the query ran one attempt at a time until {@code limitEndMillis}. Its end shows a broken limit only if that
+     * outweighs {@link #WORK_MARGIN}.
+     */
+    public static Optional<String> findLimitViolation(Clients clients, Observation observation, long limitEndMillis)
+            throws IOException, InterruptedException {
+        if (observation.attempts() == null) {
+            // The checker reports that.
+            return Optional.empty();
+        }
+        Interval limited = new Interval(observation.interval().startMillis(), limitEndMillis);
+        long savedMillis = clients.readAttempts(observation).stream()
+                .filter(ReportedAttempt::isSaved)
+                .mapToLong(attempt -> attempt.interval().measureOverlapMillis(limited))
+                .sum();
+        return savedMillis > limited.getLengthMillis()
+                ? Optional.of("the spanning query is limited to one attempt, but its winners ran for %d ms within %d ms"
+                        .formatted(savedMillis, limited.getLengthMillis()))
+                : Optional.empty();
     }
 
     public Observation observe(Clients clients) throws InterruptedException {

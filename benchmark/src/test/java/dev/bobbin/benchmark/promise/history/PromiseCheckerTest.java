@@ -2,6 +2,7 @@ package dev.bobbin.benchmark.promise.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSetMultimap;
 import dev.bobbin.benchmark.promise.history.Observation.PageFetch;
 import dev.bobbin.benchmark.promise.history.Observation.QueryError;
 import dev.bobbin.benchmark.promise.history.PromiseChecker.Allowances;
@@ -33,6 +34,10 @@ class PromiseCheckerTest {
     private List<PageFetch> fetches = List.of(createFetch(QUERY_ID, EXPECTED), createFetch(QUERY_ID, EXPECTED));
     private @Nullable AttemptAudit attempts = createAudit(1, 0, 0);
     private Set<String> allowedErrorNames = Set.of();
+    private SpoolObject affectedObject = new SpoolObject(QUERY_ID, 0, 0);
+    private ClientKind client = ClientKind.HTTP;
+    private Interval lifetime = LIFETIME;
+    private boolean hasProxy;
 
     @Test
     void acceptsACorrectRecord() {
@@ -94,6 +99,75 @@ class PromiseCheckerTest {
     }
 
     @Test
+    void twoAbsentNodesAllowOneRecomputationOfEachAffectedTask() {
+        attempts = createAudit(0, 0, 2);
+        assertThat(findViolations(FaultKind.KILL_TWO_SPOOLS)).containsExactly(Promise.P2);
+        attempts = createRecomputation("0.0");
+        assertThat(findViolations(FaultKind.KILL_TWO_SPOOLS)).isEmpty();
+        attempts = createRecomputation("0.1");
+        assertThat(findViolations(FaultKind.KILL_TWO_SPOOLS)).containsExactly(Promise.P2);
+    }
+
+    @Test
+    void onlyASecondSpoolFaultAllowsTheRecomputationOfAnEarlierStage() {
+        affectedObject = new SpoolObject(QUERY_ID, 1, 0);
+        attempts = createRecomputation("0.0");
+        assertThat(findViolations(FaultKind.KILL_TWO_SPOOLS)).containsExactly(Promise.P2);
+        assertThat(findViolations(FaultKind.WIPE_SPOOL, FaultKind.KILL_TWO_SPOOLS))
+                .isEmpty();
+        attempts = createRecomputation("2.0");
+        assertThat(findViolations(FaultKind.WIPE_SPOOL, FaultKind.KILL_TWO_SPOOLS))
+                .containsExactly(Promise.P2);
+    }
+
+    @Test
+    void rejectsALostResultUnlessAFaultAffectedAnObjectOfTheQuery() {
+        failWith("RESULT_LOST");
+        assertThat(findViolations(FaultKind.WIPE_ALL_SPOOLS)).isEmpty();
+        affectedObject = new SpoolObject("other_c1", 0, 0);
+        assertThat(findViolations(FaultKind.WIPE_ALL_SPOOLS)).containsExactly(Promise.P4);
+    }
+
+    @Test
+    void rejectsAConflictWithoutAConcurrentConflictingCommit() {
+        query = ClientQuery.create("query", "INSERT INTO t", Map.of());
+        otherObservations.add(createObservation());
+        failWith("TRANSACTION_CONFLICT");
+        assertThat(findViolations()).containsExactly(Promise.P4);
+        query = ClientQuery.create("query", "ALTER TABLE t EXECUTE optimize", Map.of());
+        assertThat(findViolations()).containsExactly(Promise.P4);
+        query = ClientQuery.create("query", "MERGE INTO t", Map.of());
+        assertThat(findViolations()).isEmpty();
+        lifetime = new Interval(200_000, 201_000);
+        assertThat(findViolations()).containsExactly(Promise.P4);
+        otherObservations.clear();
+        assertThat(findViolations()).containsExactly(Promise.P4, Promise.COVERAGE);
+    }
+
+    @Test
+    void aSpoolFullOfResultsAllowsNoErrorOrStallOfASmallQuery() {
+        failWith("SPOOL_CAPACITY_EXCEEDED");
+        stall = new Interval(0, 60_001);
+        assertThat(findViolations(FaultKind.FILL_SPOOL)).isEmpty();
+        query = ClientQuery.create("short_aggregate", "SELECT 1", Map.of());
+        assertThat(findViolations(FaultKind.FILL_SPOOL)).containsExactly(Promise.P4, Promise.P4);
+    }
+
+    @Test
+    void aGatewayKillWithoutAProxyAllowsOnlyATruncatedResponseOfAStockClient() {
+        error = new QueryError(QueryError.UNNAMED, "unexpected end of stream");
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
+        client = ClientKind.JDBC;
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).isEmpty();
+        assertThat(findViolations(FaultKind.RESTART_GATEWAY)).containsExactly(Promise.P4);
+        hasProxy = true;
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
+        hasProxy = false;
+        error = new QueryError(QueryError.UNNAMED, "Connection refused");
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
+    }
+
+    @Test
     void rejectsASuccessWithoutAttempts() {
         attempts = null;
         assertThat(findViolations()).containsExactly(Promise.P2);
@@ -111,7 +185,9 @@ class PromiseCheckerTest {
     void rejectsAnErrorThatNoFaultAllows() {
         failWith("SAVED_OUTPUT_LOST");
         assertThat(findViolations(FaultKind.KILL_LEADER)).containsExactly(Promise.P4);
-        assertThat(findViolations(FaultKind.WIPE_ALL_SPOOLS)).isEmpty();
+        FaultKind wipe = FaultKind.WIPE_ALL_SPOOLS;
+        assertThat(findViolations(wipe, wipe)).containsExactly(Promise.P4);
+        assertThat(findViolations(wipe, wipe, wipe)).isEmpty();
         failWith(QueryError.UNNAMED);
         assertThat(findViolations(FaultKind.WIPE_ALL_SPOOLS)).containsExactly(Promise.P4);
     }
@@ -177,7 +253,7 @@ class PromiseCheckerTest {
     @Test
     void reportsARecoveryProblemAndAHistoryWithoutQueries() {
         History history = new History(List.of(), List.of(), List.of(), List.of("c1-worker-1 has exited"), List.of());
-        assertThat(PromiseChecker.findViolations(history, new Allowances(Set.of(), false)))
+        assertThat(PromiseChecker.findViolations(history, new Allowances(Set.of(), false, false)))
                 .extracting(Violation::promise)
                 .containsExactly(Promise.COVERAGE, Promise.RECOVERY);
     }
@@ -235,21 +311,15 @@ class PromiseCheckerTest {
 
     private Observation createObservation() {
         return new Observation(
-                ClientKind.HTTP,
-                query,
-                queryIds,
-                LIFETIME,
-                List.of(stall),
-                silences,
-                answer,
-                cancel,
-                error,
-                fetches,
-                attempts);
+                client, query, queryIds, lifetime, List.of(stall), silences, answer, cancel, error, fetches, attempts);
     }
 
-    private static Fault createFault(FaultKind kind, String nodeId, long startMillis) {
-        return new Fault(kind, List.of(nodeId), new Interval(startMillis, startMillis + 4990));
+    private Fault createFault(FaultKind kind, String nodeId, long startMillis) {
+        return new Fault(
+                kind,
+                List.of(nodeId),
+                new Interval(startMillis, startMillis + 4990),
+                ImmutableSetMultimap.of(affectedObject.queryId(), affectedObject));
     }
 
     private List<Promise> findViolations(FaultKind... kinds) {
@@ -261,7 +331,7 @@ class PromiseCheckerTest {
         List<Observation> observations = Stream.concat(Stream.of(createObservation()), otherObservations.stream())
                 .toList();
         History history = new History(List.of(reference), observations, faults, List.of(), List.of());
-        return PromiseChecker.findViolations(history, new Allowances(allowedErrorNames, false)).stream()
+        return PromiseChecker.findViolations(history, new Allowances(allowedErrorNames, false, !hasProxy)).stream()
                 .map(Violation::promise)
                 .toList();
     }
@@ -274,6 +344,11 @@ class PromiseCheckerTest {
 
     private static PageFetch createFetch(String queryId, Answer rows) {
         return new PageFetch("/page/1", queryId, rows);
+    }
+
+    private static AttemptAudit createRecomputation(String taskId) {
+        ReportedAttempt winner = new ReportedAttempt(taskId, "c1-worker-1", "SAVED", false, new Interval(0, 10), null);
+        return AttemptAudit.summarize(List.of(winner, winner), 1);
     }
 
     private static AttemptAudit createAudit(int maxFailedCount, int rerunTaskCount, int recomputedTaskCount) {

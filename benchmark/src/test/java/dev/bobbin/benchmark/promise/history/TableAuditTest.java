@@ -33,7 +33,7 @@ class TableAuditTest {
         TableAudit audit = new TableAudit("the table", inserts, EXPECTED, found);
         return PromiseChecker.findViolations(
                         new History(List.of(), List.of(), List.of(), List.of(), List.of(audit)),
-                        new PromiseChecker.Allowances(Set.of(), false))
+                        new PromiseChecker.Allowances(Set.of(), false, false))
                 .stream()
                 .filter(violation -> violation.promise() == Violation.Promise.WRITE)
                 .toList();
