@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.simulation.SimulatedTable.Operation;
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,10 +15,11 @@ class CommitPriorityTest {
     private static final QuerySpec MERGE = createSpec(Operation.MERGE, 20_000);
 
     private final SimulatedCluster cluster = SimulatedCluster.start(new ClusterOptions());
+    private long insertIntervalMillis;
 
     @Test
     void repeatedStatementCommitsAfterThreeConflicts() {
-        SimulatedClient merge = submitAfterThreeConflicts();
+        SimulatedClient merge = submitAfterThreeConflicts(MERGE);
 
         insertUntilEnded(merge);
 
@@ -26,7 +28,7 @@ class CommitPriorityTest {
 
     @Test
     void cancelOfTheRepeatedStatementReleasesTheOtherCommits() {
-        SimulatedClient merge = submitAfterThreeConflicts();
+        SimulatedClient merge = submitAfterThreeConflicts(MERGE);
         SimulatedClient insert = cluster.submit(INSERT);
         cluster.events.runFor(5000);
         assertThat(cluster.catalog.isCommitted(insert.queryId)).isFalse();
@@ -37,15 +39,67 @@ class CommitPriorityTest {
         assertThat(cluster.catalog.isCommitted(insert.queryId)).isTrue();
     }
 
-    private SimulatedClient submitAfterThreeConflicts() {
-        SimulatedClient merge = cluster.submit(MERGE);
+    @Test
+    void delayedCommitsAlsoWaitForTheRunAfterAConflictWithPriority() {
+        SimulatedClient merge = submitAfterThreeConflicts(MERGE);
+        SimulatedClient insert = cluster.submit(INSERT);
+        injectConflict(merge);
+        cluster.events.runFor(1000);
+        merge = submitAgain(merge);
+        cluster.events.runFor(10_000);
+        assertThat(cluster.catalog.isCommitted(insert.queryId)).isFalse();
+
+        injectConflict(merge);
+        cluster.events.runFor(2000);
+
+        assertThat(cluster.catalog.isCommitted(insert.queryId)).isTrue();
+    }
+
+    @Test
+    void delayedCommitsProceedIfTheStatementIsNotRepeated() {
+        SimulatedClient merge = submitAfterThreeConflicts(MERGE);
+        SimulatedClient insert = cluster.submit(INSERT);
+
+        injectConflict(merge);
+        cluster.events.runFor(7000);
+
+        assertThat(cluster.catalog.isCommitted(insert.queryId)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("writer-starves-on-conflicts")
+    void statementLongerThanAQuarterOfTheCommitTimeoutCommitsAfterThreeConflicts() {
+        insertIntervalMillis = 100_000;
+        SimulatedClient merge = submitAfterThreeConflicts(createSpec(Operation.MERGE, 200_000));
+
+        insertUntilEnded(merge);
+
+        assertThat(merge.failure).isNull();
+    }
+
+    /** The effect is that of a commit that began before the priority. */
+    private void injectConflict(SimulatedClient merge) {
+        cluster.events.runFor(1000);
+        cluster.catalog.commitConflict(merge.queryId);
+        cluster.runUntilDone(merge);
+        assertThat(merge.failure.name()).isEqualTo("TRANSACTION_CONFLICT");
+    }
+
+    private SimulatedClient submitAgain(SimulatedClient client) {
+        var registration =
+                cluster.checker.state.findQuery(client.queryId).orElseThrow().getRegistration();
+        SimulatedClient repetition = new SimulatedClient(
+                cluster, cluster.getSpec(client.queryId), registration.sql(), registration.session(), null);
+        cluster.clients.add(repetition);
+        return repetition;
+    }
+
+    private SimulatedClient submitAfterThreeConflicts(QuerySpec spec) {
+        SimulatedClient merge = cluster.submit(spec);
         for (int conflictCount = 0; conflictCount < 3; conflictCount++) {
             insertUntilEnded(merge);
             assertThat(merge.failure.name()).isEqualTo("TRANSACTION_CONFLICT");
-            var registration =
-                    cluster.checker.state.findQuery(merge.queryId).orElseThrow().getRegistration();
-            merge = new SimulatedClient(cluster, MERGE, registration.sql(), registration.session(), null);
-            cluster.clients.add(merge);
+            merge = submitAgain(merge);
         }
         return merge;
     }
@@ -55,6 +109,9 @@ class CommitPriorityTest {
             SimulatedClient insert = cluster.submit(INSERT);
             cluster.runUntilDone(insert);
             assertThat(insert.failure).isNull();
+            if (insertIntervalMillis > 0) {
+                cluster.events.runFor(insertIntervalMillis);
+            }
         } while (merge.failure == null && !cluster.catalog.isCommitted(merge.queryId));
     }
 

@@ -20,6 +20,7 @@ final class CommitPriorities {
     private static final int MIN_CONFLICT_COUNT = 3;
     private static final int MAX_STATEMENT_COUNT = 1000;
     private static final long MIN_PRIORITY_MILLIS = 5000;
+    private static final long RESUBMISSION_TIMEOUT_MILLIS = 5000;
 
     /** A collision of the hash codes only gives another statement of the user the priority. */
     private record StatementKey(String user, int sqlHashCode) {
@@ -33,7 +34,8 @@ final class CommitPriorities {
     /** The consecutive conflicts of a statement, the last of which ended its query after {@code runMillis}. */
     private record Conflicts(String target, int count, long runMillis) {}
 
-    private record Priority(QueryId queryId, int conflictCount, long endMillis) {}
+    /** @param isContinuation whether it has replaced an unexpired priority, so that no delayed commit was released in between */
+    private record Priority(QueryId queryId, int conflictCount, long endMillis, boolean isContinuation) {}
 
     private final long maxPriorityMillis;
     private final LinkedHashMap<StatementKey, Conflicts> conflicts = new LinkedHashMap<>();
@@ -47,7 +49,7 @@ final class CommitPriorities {
     void onQueryChanged(Query query, long nowMillis) {
         Outcome outcome = query.getOutcome();
         if (outcome != null && runningQueryIds.remove(query.getId())) {
-            prioritiesByTarget.values().removeIf(priority -> priority.queryId().equals(query.getId()));
+            endPriority(query.getId(), outcome, nowMillis);
             recordOutcome(query, outcome);
         } else if (outcome == null
                 && query.hasStarted()
@@ -63,15 +65,38 @@ final class CommitPriorities {
         return priority != null && !priority.queryId().equals(queryId) && nowMillis < priority.endMillis();
     }
 
+    /**
+     * A commit that was in progress when the priority began can still cause a conflict. The priority then lasts until the next run,
+     * since the released commits would otherwise conflict with that run too. A continuation has no such cause, and ends.
+     */
+    private void endPriority(QueryId queryId, Outcome outcome, long nowMillis) {
+        prioritiesByTarget.replaceAll((_, priority) -> {
+            if (!priority.queryId().equals(queryId)) {
+                return priority;
+            }
+            boolean isExtended = isConflict(outcome) && !priority.isContinuation() && nowMillis < priority.endMillis();
+            return new Priority(
+                    queryId,
+                    priority.conflictCount(),
+                    nowMillis + (isExtended ? RESUBMISSION_TIMEOUT_MILLIS : 0),
+                    false);
+        });
+        prioritiesByTarget.values().removeIf(priority -> priority.endMillis() <= nowMillis);
+    }
+
+    private static boolean isConflict(Outcome outcome) {
+        Failure failure = outcome.failure();
+        return failure != null && failure.hasCode(StandardErrorCode.TRANSACTION_CONFLICT);
+    }
+
     private void recordOutcome(Query query, Outcome outcome) {
         Change change = query.getChange();
-        Failure failure = outcome.failure();
         if (change == null) {
             return;
         }
         StatementKey key = StatementKey.of(query);
         Conflicts earlier = conflicts.remove(key);
-        if (failure != null && failure.hasCode(StandardErrorCode.TRANSACTION_CONFLICT)) {
+        if (isConflict(outcome)) {
             conflicts.put(
                     key,
                     new Conflicts(
@@ -94,7 +119,12 @@ final class CommitPriorities {
         if (current == null || current.conflictCount() < earlier.count() || current.endMillis() <= nowMillis) {
             long durationMillis = Math.min(maxPriorityMillis, MIN_PRIORITY_MILLIS + 2 * earlier.runMillis());
             prioritiesByTarget.put(
-                    earlier.target(), new Priority(query.getId(), earlier.count(), nowMillis + durationMillis));
+                    earlier.target(),
+                    new Priority(
+                            query.getId(),
+                            earlier.count(),
+                            nowMillis + durationMillis,
+                            current != null && nowMillis < current.endMillis()));
         }
     }
 }
