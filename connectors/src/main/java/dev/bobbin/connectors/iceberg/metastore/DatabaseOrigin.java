@@ -1,6 +1,5 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
-import com.google.common.primitives.Booleans;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.LocalStorage;
 import java.io.IOException;
@@ -21,18 +20,13 @@ record DatabaseOrigin(String databaseId, String address, String location) {
             + " (catalog_name VARCHAR(255) PRIMARY KEY, database_id TEXT NOT NULL, address TEXT NOT NULL, location TEXT NOT NULL)";
 
     /**
-     * Returns whether {@code current} is this catalog and no copy. Ordinary operation changes one component at a time: an upgrade or
-     * a restore of the database its ID, a failover its address, and the operator the location. A backup fits any database.
+     * Returns whether {@code current} is this catalog and no copy. An upgrade or a restore of the database changes only its ID, and a
+     * failover only its address. A clone on another machine can keep both, so another location always means a copy. A backup fits any
+     * database.
      */
     boolean matches(DatabaseOrigin current) {
-        boolean hasSameLocation = isSame(location, current.location);
-        return databaseId.isEmpty()
-                ? hasSameLocation
-                : Booleans.countTrue(
-                                isSame(databaseId, current.databaseId),
-                                isSame(address, current.address),
-                                hasSameLocation)
-                        >= 2;
+        return isSame(location, current.location)
+                && (databaseId.isEmpty() || isSame(databaseId, current.databaseId) || isSame(address, current.address));
     }
 
     private static boolean isSame(String first, String second) {

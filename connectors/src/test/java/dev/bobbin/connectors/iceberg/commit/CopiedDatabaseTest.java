@@ -6,11 +6,13 @@ import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,10 +58,7 @@ class CopiedDatabaseTest extends CatalogFixture {
     @Test
     void aCopyWithoutTheOriginalsRowDeletesFiles() throws Exception {
         Lakehouse copy = connectToCopy("warehouse");
-        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + root.resolve("copy.db"));
-                Statement statement = connection.createStatement()) {
-            statement.executeUpdate("DELETE FROM bobbin_origins");
-        }
+        executeUpdate("copy.db", "DELETE FROM bobbin_origins");
 
         copy.execute(copy.prepareDrop("t"));
 
@@ -67,12 +66,50 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
-    void theOriginalWithANewLocationDeletesFiles() throws IOException {
+    void aCloneWithAnotherLocationKeepsTheOriginalsFiles() throws IOException {
+        assertDropKeepsFiles(connectToClone("other"));
+    }
+
+    @Test
+    @ExpectedFailure("copied-database-deletes-original")
+    void aCloneWithTheSameLocationKeepsTheOriginalsFiles() throws IOException {
+        assertDropKeepsFiles(connectToClone("warehouse"));
+    }
+
+    @Test
+    @ExpectedFailure("copied-database-deletes-original")
+    void aDumpOfTheSecondReleaseKeepsTheOriginalsFiles() throws Exception {
+        executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
+
+        assertDropKeepsFiles(connectToCopy("warehouse"));
+    }
+
+    @Test
+    void theOriginalWithANewLocationDeletesFilesWithoutItsEarlierRow() throws Exception {
+        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
         Lakehouse original = connect(root.resolve("catalog.db"), "other");
 
         original.execute(original.prepareDrop("t"));
 
         assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+    }
+
+    private void assertDropKeepsFiles(Lakehouse copy) throws IOException {
+        copy.execute(copy.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    private void executeUpdate(String fileName, String sql) throws SQLException {
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + root.resolve(fileName));
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate(sql);
+        }
+    }
+
+    /** A clone on another machine has the original's bytes and path, so the original's file substitutes for it. */
+    private Lakehouse connectToClone(String location) throws IOException {
+        return connect(root.resolve("catalog.db"), location);
     }
 
     private Lakehouse connectToCopy(String location) throws IOException {
