@@ -9,4 +9,4 @@
 - **Failed attempts:** None. Putting the key into the names was rejected, since each clean-up would list the table's whole metadata
   directory.
 - **Cost:** One small durable write for each commit, and one listing of the change's directory for each clean-up.
-- **Test:** `ConcurrentStatementTest.cleanUpDeletesTheManifestListOfAKilledAttempt`.
+- **Test:** `ConcurrentStatementTest.cleanUpDeletesTheManifestListOfAKilledAttempt`. `KnownCleanUpIssuesTest` shows the open cases.

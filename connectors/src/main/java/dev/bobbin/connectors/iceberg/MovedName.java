@@ -3,9 +3,19 @@ package dev.bobbin.connectors.iceberg;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.PropertyUtil;
 
 /**
  * A name that a table's name mapping gives to the field {@code mappedFieldId}, and that a change of the schema has given to the field
@@ -23,6 +33,57 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
 
     String formatText() {
         return mappedFieldId + "," + fieldId + "," + lastSequenceNumber + "," + name;
+    }
+
+    /** Returns the last of {@code moves}, which are oldest first, for each mapped name. */
+    static List<MovedName> selectLastMoves(List<MovedName> moves) {
+        Map<Map.Entry<Integer, String>, MovedName> lastMoves = new LinkedHashMap<>();
+        moves.forEach(move -> lastMoves.put(Map.entry(move.mappedFieldId, move.name), move));
+        return List.copyOf(lastMoves.values());
+    }
+
+    boolean differsFromMapping() {
+        return fieldId != mappedFieldId;
+    }
+
+    /**
+     * Returns the move with which another engine has given the name back to {@code mappedFieldId}. That leaves the mapping unchanged, so
+     * only the schemas of the table and its snapshots show it. It follows the last snapshot in which {@code fieldId} has the name.
+     *
+     * @param groupNumbers see {@link NameHistory#parseSequenceNumbers}
+     */
+    Optional<MovedName> findReversal(TableMetadata table, Map<Long, Long> groupNumbers) {
+        if (!differsFromMapping() || hasName(table.schema(), fieldId)) {
+            return Optional.empty();
+        }
+        long lastMovedNumber = lastSequenceNumber;
+        long lastRevertedNumber = hasName(table.schema(), mappedFieldId) ? Long.MAX_VALUE : Long.MIN_VALUE;
+        for (Snapshot snapshot : table.snapshots()) {
+            Schema schema = table.schemasById().get(snapshot.schemaId());
+            if (schema == null || !hasAddedFiles(snapshot)) {
+                continue;
+            }
+            long number = groupNumbers.getOrDefault(snapshot.snapshotId(), snapshot.sequenceNumber());
+            if (hasName(schema, mappedFieldId)) {
+                lastRevertedNumber = Math.max(lastRevertedNumber, number);
+            } else if (number != 0 && hasName(schema, fieldId)) {
+                lastMovedNumber = Math.max(lastMovedNumber, number);
+            }
+        }
+        return lastRevertedNumber > lastMovedNumber
+                ? Optional.of(new MovedName(mappedFieldId, mappedFieldId, name, lastMovedNumber))
+                : Optional.empty();
+    }
+
+    private boolean hasName(Schema schema, int id) {
+        Types.NestedField field = schema.findField(id);
+        return field != null && field.name().toLowerCase(Locale.ROOT).equals(name.toLowerCase(Locale.ROOT));
+    }
+
+    /** In format version 1, any other snapshot may precede the move without being in a group. */
+    private static boolean hasAddedFiles(Snapshot snapshot) {
+        return snapshot.summary() != null
+                && PropertyUtil.propertyAsLong(snapshot.summary(), SnapshotSummary.ADDED_FILES_PROP, 0) > 0;
     }
 
     /**

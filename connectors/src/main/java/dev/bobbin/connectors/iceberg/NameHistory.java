@@ -26,7 +26,26 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
     private static final String SNAPSHOT_GROUP_PREFIX = "bobbin.snapshot-group.";
     private static final long FIRST_GROUP_NUMBER = Integer.MIN_VALUE;
 
+    /** Returns the stored history, followed by the moves that other engines have reverted since. */
     public static NameHistory of(TableMetadata table) {
+        NameHistory stored = parseProperties(table);
+        Map<Long, Long> groupNumbers = stored.movedNames.isEmpty() ? Map.of() : stored.parseSequenceNumbers();
+        Stream<MovedName> reversals = MovedName.selectLastMoves(stored.movedNames).stream()
+                .flatMap(move -> move.findReversal(table, groupNumbers).stream());
+        return new NameHistory(
+                stored.addedNames,
+                Stream.concat(stored.movedNames.stream(), reversals).toList(),
+                stored.snapshotGroups);
+    }
+
+    /** Returns {@code changed} with properties for the reversals that only the snapshots and schema of {@code base} show. */
+    public static TableMetadata recordReversals(TableMetadata base, TableMetadata changed) {
+        Map<String, String> properties = new HashMap<>();
+        of(base).addMovedNames(base, List.of(), properties);
+        return TableMetadata.buildFrom(changed).setProperties(properties).build();
+    }
+
+    private static NameHistory parseProperties(TableMetadata table) {
         return new NameHistory(
                 MappedName.listAll(table),
                 listValues(table, MOVED_NAME_PREFIX).stream()
@@ -43,9 +62,7 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
                         addedNames.stream()
                                 .filter(name -> sequenceNumber <= name.lastSequenceNumber())
                                 .toList()),
-                movedNames.stream()
-                        .filter(name -> sequenceNumber > name.lastSequenceNumber())
-                        .toList());
+                selectMovesBefore(sequenceNumber));
     }
 
     /**
@@ -54,7 +71,21 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
      */
     public Set<Integer> getIdsWithUnreliableMetrics() {
         return movedNames.stream()
-                .filter(move -> move.fieldId() != move.mappedFieldId())
+                .filter(MovedName::differsFromMapping)
+                .map(MovedName::mappedFieldId)
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * Narrows {@link #getIdsWithUnreliableMetrics()} to one file. A move does not affect a file that precedes it, or that has metrics
+     * under the name's new field which cannot be another column's.
+     *
+     * @param idsWithMetrics the fields for which the file's manifest entry has a value count
+     */
+    public Set<Integer> getIdsWithUnreliableMetrics(long sequenceNumber, Set<Integer> idsWithMetrics) {
+        Set<Integer> reliableIds = Sets.difference(idsWithMetrics, getIdsWithUnreliableMetrics());
+        return MovedName.selectLastMoves(selectMovesBefore(sequenceNumber)).stream()
+                .filter(move -> move.differsFromMapping() && !reliableIds.contains(move.fieldId()))
                 .map(MovedName::mappedFieldId)
                 .collect(Collectors.toSet());
     }
@@ -85,12 +116,21 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
         return FIRST_GROUP_NUMBER + snapshotGroups.size();
     }
 
+    /** Adds {@code names}, and the moves of this history that {@code table} does not store yet, to {@code properties}. */
     public void addMovedNames(TableMetadata table, List<MovedName> names, Map<String, String> properties) {
-        for (int index = 0; index < names.size(); index++) {
+        List<MovedName> moves =
+                Stream.concat(movedNames.stream(), names.stream()).toList();
+        for (int index = listValues(table, MOVED_NAME_PREFIX).size(); index < moves.size(); index++) {
             properties.put(
-                    getPropertyName(table, MOVED_NAME_PREFIX, movedNames.size() + index),
-                    names.get(index).formatText());
+                    getPropertyName(table, MOVED_NAME_PREFIX, index),
+                    moves.get(index).formatText());
         }
+    }
+
+    private List<MovedName> selectMovesBefore(long sequenceNumber) {
+        return movedNames.stream()
+                .filter(move -> sequenceNumber > move.lastSequenceNumber())
+                .toList();
     }
 
     private static List<String> listValues(TableMetadata table, String prefix) {

@@ -21,10 +21,10 @@ public record DeleteWholeFiles(TableIdentity table, String directory, int schema
         implements SnapshotChange {
     /** Returns nothing if the filter may be true for some rows of a file and not for others. */
     public Optional<List<FileScanTask>> selectFiles(TableMetadata base, SplitReader reader) {
-        FileMatcher matcher = new FileMatcher(SnapshotDescriptor.ofCurrent(base), filter);
+        FileMatcher matcher = new FileMatcher(SnapshotDescriptor.ofCurrent(base), filter, reader);
         List<FileScanTask> tasks = new ArrayList<>();
         AtomicBoolean areWhole = new AtomicBoolean(true);
-        matcher.forEachCandidate(reader, task -> {
+        matcher.forEachCandidate(task -> {
             if (areWhole.get() && matcher.matchesAllRows(task)) {
                 tasks.add(task);
             } else {

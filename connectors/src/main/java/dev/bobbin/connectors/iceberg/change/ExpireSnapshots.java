@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
 import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
@@ -41,7 +42,8 @@ public record ExpireSnapshots(TableIdentity table, String metadataLocation, long
                         table.name(),
                         base,
                         new UnfinishedExpiries(base, attempt.newFiles())
-                                .addExpiry(expired, attempt.key(), metadataLocation));
+                                .addExpiry(
+                                        NameHistory.recordReversals(base, expired), attempt.key(), metadataLocation));
     }
 
     @Override

@@ -2,13 +2,13 @@ package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.scan.IcebergFilters;
+import dev.bobbin.connectors.iceberg.scan.ManifestScanner;
 import dev.bobbin.connectors.iceberg.scan.SnapshotDescriptor;
 import dev.bobbin.connectors.iceberg.scan.SplitReader;
 import dev.bobbin.connectors.scan.PartitionPruner;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +16,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.expressions.StrictMetricsEvaluator;
@@ -31,16 +29,18 @@ final class FileMatcher {
     private record Conjunct(
             PartitionPruner pruner,
             org.apache.iceberg.expressions.Expression strict,
-            Map<Integer, Predicate<DataFile>> strictEvaluators) {}
+            Map<Integer, Predicate<FileScanTask>> strictEvaluators) {}
 
     private final SnapshotDescriptor snapshot;
     private final RowFilter filter;
+    private final ManifestScanner scanner;
     private final IcebergFilters filters;
     private final List<Conjunct> conjuncts;
 
-    FileMatcher(SnapshotDescriptor snapshot, RowFilter filter) {
+    FileMatcher(SnapshotDescriptor snapshot, RowFilter filter, SplitReader reader) {
         this.snapshot = snapshot;
         this.filter = filter;
+        scanner = reader.createScanner(snapshot);
         filters = filter.createTranslator(snapshot.getSchema());
         conjuncts = Expressions.splitConjuncts(filter.predicate()).stream()
                 .map(conjunct -> new Conjunct(
@@ -51,18 +51,15 @@ final class FileMatcher {
     }
 
     /** Passes each file that may have a matching row to {@code consumer}. */
-    void forEachCandidate(SplitReader reader, Consumer<FileScanTask> consumer) {
-        reader.createScanner(snapshot)
-                .forEachFile(
-                        filters.translateFilter(filter.predicate()),
-                        !filter.predicate().equals(Expression.TRUE),
-                        task -> {
-                            IntFunction<Optional<Value>> constants = getConstants(task);
-                            if (conjuncts.stream()
-                                    .allMatch(conjunct -> conjunct.pruner().mayMatch(constants))) {
-                                consumer.accept(task);
-                            }
-                        });
+    void forEachCandidate(Consumer<FileScanTask> consumer) {
+        org.apache.iceberg.expressions.Expression inclusive = filters.translateFilter(filter.predicate());
+        scanner.forEachFile(inclusive, !filter.predicate().equals(Expression.TRUE), task -> {
+            IntFunction<Optional<Value>> constants = getConstants(task);
+            if (conjuncts.stream().allMatch(conjunct -> conjunct.pruner().mayMatch(constants))
+                    && scanner.mayMatchMetrics(task, inclusive)) {
+                consumer.accept(task);
+            }
+        });
     }
 
     boolean matchesAllRows(FileScanTask task) {
@@ -72,17 +69,15 @@ final class FileMatcher {
                         || conjunct.strictEvaluators()
                                 .computeIfAbsent(
                                         task.spec().specId(), _ -> createStrictEvaluator(task.spec(), conjunct))
-                                .test(task.file()));
+                                .test(task));
     }
 
-    private Predicate<DataFile> createStrictEvaluator(PartitionSpec spec, Conjunct conjunct) {
+    private Predicate<FileScanTask> createStrictEvaluator(PartitionSpec spec, Conjunct conjunct) {
         Evaluator partitions =
                 new Evaluator(spec.partitionType(), Projections.strict(spec).project(conjunct.strict()));
         StrictMetricsEvaluator bounds = new StrictMetricsEvaluator(spec.schema(), conjunct.strict());
-        boolean hasReliableBounds = Collections.disjoint(
-                snapshot.nameHistory().getIdsWithUnreliableMetrics(),
-                Binder.boundReferences(spec.schema().asStruct(), List.of(conjunct.strict()), true));
-        return file -> partitions.eval(file.partition()) || (hasReliableBounds && bounds.eval(file));
+        return task -> partitions.eval(task.file().partition())
+                || (scanner.hasReliableMetrics(task, conjunct.strict()) && bounds.eval(task.file()));
     }
 
     private IntFunction<Optional<Value>> getConstants(FileScanTask task) {

@@ -7,10 +7,12 @@ import com.google.common.collect.Iterables;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.LibraryThreads;
 import dev.bobbin.connectors.iceberg.ManifestEntries;
+import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,9 @@ import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.avro.AvroIterable;
+import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Type;
@@ -108,6 +112,27 @@ public final class ManifestScanner {
     long getSequenceNumber(DataFile file) {
         long number = requireNonNullElse(file.dataSequenceNumber(), 0L);
         return number == 0 ? groupSequenceNumbers.get().getOrDefault(file.location(), 0L) : number;
+    }
+
+    /**
+     * Returns whether the metrics of the task's file are certainly those of the columns that {@code filter} names.
+     *
+     * @param task from a scan that includes statistics
+     */
+    public boolean hasReliableMetrics(FileScanTask task, Expression filter) {
+        NameHistory history = descriptor.nameHistory();
+        Map<Integer, Long> valueCounts = requireNonNullElse(task.file().valueCounts(), Map.of());
+        return history.movedNames().isEmpty()
+                || Collections.disjoint(
+                        history.getIdsWithUnreliableMetrics(getSequenceNumber(task.file()), valueCounts.keySet()),
+                        Binder.boundReferences(task.spec().schema().asStruct(), List.of(filter), true));
+    }
+
+    /** Applies the predicates that {@link #forEachFile} ignores because of moved names to one file, if its metrics are reliable. */
+    public boolean mayMatchMetrics(FileScanTask task, Expression filter) {
+        return descriptor.nameHistory().movedNames().isEmpty()
+                || !hasReliableMetrics(task, filter)
+                || new InclusiveMetricsEvaluator(task.spec().schema(), filter).eval(task.file());
     }
 
     private Map<String, Long> readGroupSequenceNumbers() {

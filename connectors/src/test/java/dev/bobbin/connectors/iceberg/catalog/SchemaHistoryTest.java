@@ -15,6 +15,7 @@ import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -163,6 +164,68 @@ class SchemaHistoryTest extends SharedTableFixture {
                 .containsExactly(List.of(Value.NULL), List.of(Value.of("b")));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readsAFileThatIsImportedAfterAnotherEngineRevertedAMove(int formatVersion) throws IOException {
+        createTableWithMovedName(formatVersion);
+        revertMoveAsOtherEngine();
+        append("SELECT 2 AS id, 'b' AS name", "{}", "");
+        List<List<Value>> expected = List.of(List.of(Value.of("a")), List.of(Value.of("b")));
+        assertThat(Scans.readRows(catalog, getTable(), "name")).isEqualTo(expected);
+
+        table.updateSchema().renameColumn("Name", "label").commit();
+        assertThat(Scans.readRows(catalog, getTable(), "label")).isEqualTo(expected);
+
+        addColumn("added");
+        table.newAppend().commit();
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        assertThat(Scans.readRows(catalog, getTable(), "label")).isEqualTo(expected);
+    }
+
+    @Test
+    void aRevertedMoveStillAppliesToEarlierFilesAfterAnExpiry() throws IOException {
+        assertRevertedMoveAppliesToEarlierFiles(2, () -> {
+            Lakehouse lake = getLakehouse();
+            lake.execute(Lakehouse.Write.of(
+                    lake.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1)));
+        });
+    }
+
+    @Test
+    @ExpectedFailure("moved-name-outlives-its-column")
+    void aRevertedMoveStillAppliesToEarlierFilesAfterAnotherEnginesExpiry() throws IOException {
+        assertRevertedMoveAppliesToEarlierFiles(
+                2, () -> table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit());
+    }
+
+    @Test
+    @ExpectedFailure("moved-name-outlives-its-column")
+    void aRevertedMoveStillAppliesToEarlierFilesInFormatVersion1() throws IOException {
+        assertRevertedMoveAppliesToEarlierFiles(1, () -> {});
+    }
+
+    @Test
+    void deletesWholeFilesByAColumnWhoseEarlierNameWasReused() throws IOException {
+        recreateTable(1);
+        importFirstFile();
+        Lakehouse lake = getLakehouse();
+        lake.execute(lake.prepareDelete("t", Expression.TRUE));
+        for (String name : List.of("a", "b")) {
+            lake.execute(lake.prepareInsert("t", List.of(List.of(Value.of(1), Value.of(name)))));
+        }
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        addColumn("name");
+        for (String title : List.of("a", "b")) {
+            lake.execute(lake.prepareInsert("t", List.of(List.of(Value.of(2), Value.of(title), Value.NULL))));
+        }
+
+        lake.execute(lake.prepareDelete(
+                "t", TestPredicates.compare(Operators.EQUAL, 1, VarcharType.VARCHAR, Value.of("b"))));
+
+        assertThat(Scans.readRows(catalog, getTable(), "title"))
+                .containsExactly(List.of(Value.of("a")), List.of(Value.of("a")));
+    }
+
     @Test
     void mapsNamesThatDifferOnlyInADotlessI() throws IOException {
         table.updateSchema()
@@ -246,6 +309,28 @@ class SchemaHistoryTest extends SharedTableFixture {
                         .distinct())
                 .extracting(PartitionField::name)
                 .containsExactlyInAnyOrder("id_bucket", "id_bucket_2", "Name_trunc_2", "id_bucket_3");
+    }
+
+    private void assertRevertedMoveAppliesToEarlierFiles(int formatVersion, Runnable maintenance) throws IOException {
+        createTableWithMovedName(formatVersion);
+        append("SELECT 2 AS id, 'dropped' AS name", "{}", "");
+        revertMoveAsOtherEngine();
+        append("SELECT 3 AS id, 'c' AS name", "{}", "");
+        maintenance.run();
+        assertThat(Scans.readRows(catalog, getTable(), "name"))
+                .containsExactly(List.of(Value.of("a")), List.of(Value.NULL), List.of(Value.of("c")));
+    }
+
+    private void createTableWithMovedName(int formatVersion) throws IOException {
+        recreateTable(formatVersion);
+        importFirstFile();
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        addColumn("name");
+    }
+
+    private void revertMoveAsOtherEngine() {
+        table.updateSchema().deleteColumn("name").commit();
+        table.updateSchema().renameColumn("title", "Name").commit();
     }
 
     private void recreateTable(int formatVersion) {

@@ -8,11 +8,13 @@ import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.TableAlteration;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.eclipse.jetty.http.HttpStatus;
 import org.junit.jupiter.api.Test;
 
 /** The known issues of tables in REST catalogs. */
@@ -57,6 +59,16 @@ class RestKnownIssuesTest extends CatalogFixture {
                 TableIdentifier.of("s", "bobbin_moving_" + Lakehouse.createKey() + "_1f")));
 
         assertThat(first.catalog().findTable(Scans.SESSION, "s", "t")).isPresent();
+    }
+
+    /** A column listing skips a table only if its failure is not retryable. */
+    @Test
+    @ExpectedFailure("rest-damaged-table-fails-listing")
+    void aDamagedTableIsNotAnOutageIfTheServerHidesTheCause() {
+        server.interceptReads(path -> path.endsWith("/tables/t") ? HttpStatus.INTERNAL_SERVER_ERROR_500 : 0);
+
+        assertThat(Failure.from(catchThrowable(() -> second.getTable("t"))).retryable())
+                .isFalse();
     }
 
     @Test
