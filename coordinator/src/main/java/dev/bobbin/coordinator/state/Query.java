@@ -249,8 +249,10 @@ public final class Query {
         return isInPhase(Change.Phase.COMMITTING);
     }
 
+    /** Also true for a write that found its change already made, as by an earlier run under its {@code idempotency_key}. */
     public boolean hasCommittedChange() {
-        return change != null && outcome != null && outcome.result() != null;
+        QueryResult result = outcome == null ? null : outcome.result();
+        return result != null && (change != null || (result.updateType() != null && result.sessionUpdate() == null));
     }
 
     public boolean needsCleanUp() {

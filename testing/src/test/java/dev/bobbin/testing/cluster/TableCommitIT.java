@@ -96,6 +96,22 @@ class TableCommitIT {
     }
 
     @Test
+    void writeThatAnEarlierRunCommittedCannotBeKilled() throws Exception {
+        String sql = getInsert(table) + " -- repeated";
+        try (Connection connection = connect(FIRST_CLUSTER);
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET SESSION idempotency_key = 'once'");
+            statement.executeLargeUpdate(getInsert(table));
+            statement.executeLargeUpdate(sql);
+        }
+        String selection = " FROM system.runtime.queries WHERE query = '%s'".formatted(sql);
+        String kill = "CALL system.runtime.kill_query('%s')".formatted(queryValue("SELECT query_id" + selection));
+
+        assertThatThrownBy(() -> executeUpdate(kill)).hasMessageContaining("cannot be killed");
+        assertThat(queryValue("SELECT state" + selection)).isEqualTo("FINISHED");
+    }
+
+    @Test
     void statementsSurviveALeaderThatIsKilledAtEachPoint() throws Exception {
         List<StoppedCommit> inserts = stopInserts();
         StoppedCommit create = stopCommit(AFTER, table, () -> executeUpdate("CREATE SCHEMA " + table));
