@@ -225,6 +225,30 @@ class FailoverTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"5m, 8000", "5m, 50000", "90s, 80000", "20s, 15000"})
+    void frequentFailoversDoNotRestartTheClientTimeout(String timeout, long termMillis) {
+        options.properties.put("query.client-timeout", timeout);
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        QuerySpec spec = QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS);
+        SimulatedClient abandoned = cluster.submit(spec);
+        SimulatedClient polling = cluster.submit(spec);
+        cluster.events.runFor(2000);
+        abandoned.stopped = true;
+        for (int failoverCount = 0; failoverCount < 800_000 / termMillis; failoverCount++) {
+            cluster.events.runFor(termMillis);
+            cluster.log.handOver(cluster.log.getLeader(), cluster.coordinators.get(failoverCount % 3));
+        }
+
+        assertThat(cluster.checker
+                        .state
+                        .findQuery(abandoned.queryId)
+                        .map(query -> query.getOutcome())
+                        .map(outcome -> outcome.failure().name()))
+                .contains("ABANDONED_QUERY");
+        assertThat(polling.isDone()).isFalse();
+    }
+
     @Test
     void clientThatAsksJustWithinItsTimeoutSurvivesFailovers() {
         SimulatedCluster cluster = SimulatedCluster.start(options);

@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends queries that exceed a time limit. */
 public final class QueryDeadlines {
-    /** A client's idle time is logged in steps of this size, and at least one step of its timeout is left after a failover. */
-    private static final long IDLE_STEP_MILLIS = 60_000;
+    /** A client's idle time is logged in steps of this size. */
+    private static final long IDLE_STEP_MILLIS = 5000;
+
+    /** A client has this long to reach a new leader. All failovers together extend its timeout by at most this much. */
+    private static final long MAX_GRACE_MILLIS = 60_000;
 
     private final LeaderContext context;
     private final LiveQueries queries;
     private long lastAvailableMillis;
+    private long reachableSinceMillis;
 
     public QueryDeadlines(LeaderContext context, LiveQueries queries) {
         this.context = context;
@@ -32,6 +36,7 @@ public final class QueryDeadlines {
     /** Called when clients and nodes could not reach this leader until now. */
     public void restartTimers() {
         lastAvailableMillis = context.getMillis();
+        reachableSinceMillis = lastAvailableMillis;
         queries.getAll().forEach(run -> run.restartClientTimer(lastAvailableMillis));
     }
 
@@ -65,10 +70,10 @@ public final class QueryDeadlines {
     private void checkClient(QueryRun run) {
         long idleMillis = context.getMillis() - run.getLastRequestMillis();
         long timeoutMillis = context.getSettings().clientTimeoutMillis();
-        long inheritedMillis = Math.min(
-                idleMillis - idleMillis % IDLE_STEP_MILLIS,
-                Math.max(0, timeoutMillis / IDLE_STEP_MILLIS - 1) * IDLE_STEP_MILLIS);
-        if (idleMillis >= timeoutMillis) {
+        long inheritedMillis = idleMillis - idleMillis % IDLE_STEP_MILLIS;
+        long graceMillis = Math.min(MAX_GRACE_MILLIS, timeoutMillis);
+        boolean inGracePeriod = context.getMillis() - reachableSinceMillis < graceMillis;
+        if (idleMillis - (inGracePeriod ? graceMillis : 0) >= timeoutMillis) {
             context.failQuery(
                     run.getId(),
                     StandardErrorCode.ABANDONED_QUERY,
