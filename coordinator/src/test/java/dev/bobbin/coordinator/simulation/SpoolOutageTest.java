@@ -131,6 +131,48 @@ class SpoolOutageTest {
     }
 
     @Test
+    void outputThatCannotBeRecomputedIsKeptWhileWorkersCannotReachItsNodes() {
+        options.spoolNodeCount = 4;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10).withBehavior(Behavior.NOT_DETERMINISTIC),
+                StageSpec.of(1, 1, List.of(0), 2000)));
+        cluster.events.runFor(1000);
+        listReplicaHolders(cluster).forEach(node -> node.blockedTargets.addAll(cluster.workers));
+        cluster.events.runFor(50_000);
+        cluster.spoolNodes.forEach(node -> node.blockedTargets.clear());
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
+    void failedReadsOfAWorkerThatWasCutOffStartNoRecomputation() {
+        options.workerCount = 1;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 10), StageSpec.of(1, 1, List.of(0), 5000)));
+        SimulatedWorker worker = cluster.workers.getFirst();
+        for (int outageCount = 0; outageCount < 5; outageCount++) {
+            int attemptCount = 2 + outageCount;
+            cluster.events.runUntil("a reader", 60_000, () -> cluster.startedAttempts.size() >= attemptCount);
+            cluster.events.runFor(1000);
+            worker.blockedTargets.addAll(cluster.spoolNodes);
+            worker.pause();
+            cluster.events.runFor(6000);
+            worker.resume();
+            cluster.events.runFor(1);
+            worker.blockedTargets.clear();
+        }
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+        assertThat(cluster.startedAttempts)
+                .filteredOn(attempt -> attempt.attemptId().taskId().stageId() == 0)
+                .hasSize(1);
+    }
+
+    @Test
     void readerSurvivesAPauseOfBothReplicasInEachOfTwentyAttempts() {
         options.spoolNodeCount = 2;
         SimulatedCluster cluster = SimulatedCluster.start(options);

@@ -42,11 +42,15 @@ final class AbsentObjects {
 
     /**
      * After a failed recomputation, the nodes get half of {@code query.unavailable-timeout} to return, so that the query fails with
-     * the recomputation's error before its readers time out. Without two writable nodes nothing can be recomputed.
+     * the recomputation's error before its readers time out.
      */
+    static long getReturnTimeoutMillis(LeaderContext context) {
+        return context.getSettings().unavailableTimeoutMillis() / 2;
+    }
+
+    /** Without two writable nodes nothing can be recomputed. */
     private boolean shouldRecompute(Task task, SavedObject winner) {
-        long minAbsenceMillis =
-                task.recomputationFailed() ? context.getSettings().unavailableTimeoutMillis() / 2 : RECONNECTION_MILLIS;
+        long minAbsenceMillis = task.recomputationFailed() ? getReturnTimeoutMillis(context) : RECONNECTION_MILLIS;
         return nodes.canWrite()
                 && (readFailures.isUnreadable(winner.attemptId())
                         || winner.replicas().stream()

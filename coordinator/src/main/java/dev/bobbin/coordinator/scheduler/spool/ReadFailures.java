@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.scheduler.spool;
 
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
+import dev.bobbin.coordinator.state.Task;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.spool.SavedObject;
@@ -20,7 +21,9 @@ final class ReadFailures {
     private final LeaderContext context;
     private final SpoolNodes nodes;
     private final Map<AttemptId, Outage> outages = new HashMap<>();
-    private final Set<AttemptId> unreadableObjectIds = new HashSet<>();
+
+    /** By object, a duration for which enough workers have failed to read it or another object on its nodes. */
+    private final Map<AttemptId, Long> unreadableMillis = new HashMap<>();
 
     ReadFailures(LeaderContext context, SpoolNodes nodes) {
         this.context = context;
@@ -37,37 +40,48 @@ final class ReadFailures {
                 : new Outage(previous.startMillis(), context.getMillis(), previous.workerIds());
         outage.workerIds().add(workerId);
         outages.put(objectId, outage);
-        if (outage.lastFailureMillis() - outage.startMillis()
-                        >= context.getSettings().objectLossTimeoutMillis()
+        long outageMillis = outage.lastFailureMillis() - outage.startMillis();
+        if (outageMillis >= getTimeoutMillis(objectId)
+                && !isUnreadable(objectId)
                 && outage.workerIds().size()
                         >= Math.min(
                                 MIN_WORKER_COUNT,
                                 context.getState().getWorkerIds().size())) {
-            context.getState().findWinner(objectId).ifPresent(this::markUnreadable);
+            context.getState().findWinner(objectId).ifPresent(winner -> markUnreadable(winner, outageMillis));
         }
     }
 
     /** Includes the query's other objects that depend on the same nodes, since finding each by itself would take a timeout. */
-    private void markUnreadable(SavedObject object) {
-        if (!unreadableObjectIds.add(object.attemptId())) {
-            return;
-        }
+    private void markUnreadable(SavedObject object, long outageMillis) {
         context.getState().findQuery(object.attemptId().taskId().queryId()).stream()
                 .flatMap(query -> query.getStages().stream())
                 .flatMap(stage -> stage.getWinners().stream())
                 .filter(other -> other.replicas().stream()
                         .allMatch(replica -> object.replicas().contains(replica)
                                 || !nodes.getNode(replica).isReadable()))
-                .forEach(other -> unreadableObjectIds.add(other.attemptId()));
+                .forEach(other -> unreadableMillis.merge(other.attemptId(), outageMillis, Math::max));
     }
 
     boolean isUnreadable(AttemptId objectId) {
-        return unreadableObjectIds.contains(objectId);
+        Long outageMillis = unreadableMillis.get(objectId);
+        return outageMillis != null && outageMillis >= getTimeoutMillis(objectId);
+    }
+
+    /** A second failed recomputation fails the query, so the object is then awaited as long as an absent one. */
+    private long getTimeoutMillis(AttemptId objectId) {
+        boolean recomputationFailed = context.getState()
+                .findQuery(objectId.taskId().queryId())
+                .flatMap(query -> query.findTask(objectId.taskId()))
+                .filter(Task::recomputationFailed)
+                .isPresent();
+        return Math.max(
+                context.getSettings().objectLossTimeoutMillis(),
+                recomputationFailed ? AbsentObjects.getReturnTimeoutMillis(context) : 0);
     }
 
     void removeQuery(QueryId queryId) {
         Predicate<AttemptId> isOfQuery = objectId -> objectId.taskId().queryId().equals(queryId);
         outages.keySet().removeIf(isOfQuery);
-        unreadableObjectIds.removeIf(isOfQuery);
+        unreadableMillis.keySet().removeIf(isOfQuery);
     }
 }

@@ -63,6 +63,7 @@ final class AttemptRun {
     private AttemptProgress progress;
     private double recentCpuShare;
     private long writtenBytes;
+    private boolean workerWasSuspected;
 
     AttemptRun(
             AttemptId id,
@@ -239,5 +240,14 @@ final class AttemptRun {
                 0,
                 0,
                 null);
+    }
+
+    void recordWorkerSuspicion() {
+        workerWasSuspected = true;
+    }
+
+    /** Returns whether the worker was silent at any time during this attempt. */
+    boolean wasWorkerSuspected() {
+        return workerWasSuspected;
     }
 }

@@ -303,8 +303,10 @@ final class AttemptTracker {
             return timer.recordFailure(context.getMillis(), progressMillis);
         }
         // A recomputation counts as progress, since the read's own timeouts may have used up the task's.
-        boolean recomputes =
-                spool.recordReadFailure(input.attemptId(), attempt.getWorker().getId(), progressMillis);
+        // A worker that was paused or cut off is no witness against the object.
+        boolean recomputes = !attempt.wasWorkerSuspected()
+                && spool.recordReadFailure(
+                        input.attemptId(), attempt.getWorker().getId(), progressMillis);
         return timer.recordUnexplainedFailure(context.getMillis(), recomputes ? context.getMillis() : progressMillis);
     }
 

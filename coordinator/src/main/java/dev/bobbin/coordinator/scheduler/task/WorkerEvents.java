@@ -111,6 +111,7 @@ final class WorkerEvents implements WorkerListener {
     public void onSuspected(RemoteWorker worker) {
         retryLimiter.recordLoss(worker);
         forEachAttempt(worker, attempt -> {
+            attempt.recordWorkerSuspicion();
             // A task that waits for a speculative attempt moves to the queue of interrupted ones.
             attempt.getTask().dequeue();
             attempt.getTask().markInterrupted(attempt);
