@@ -6,6 +6,7 @@ import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.spool.SpoolEndpoint;
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -235,6 +236,17 @@ class SpoolCapacityTest {
 
     @Test
     void stageOutputOfOneUserDelaysNoSmallQueryOfAnother() {
+        assertQueryRunsOnFullSpool(
+                QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withOutputBytes(2 * MEGABYTE)));
+    }
+
+    @Test
+    @ExpectedFailure("large-query-waits-on-full-spool")
+    void stageOutputOfOneUserDelaysNoLargeQueryOfAnother() {
+        assertQueryRunsOnFullSpool(QuerySpec.of(createStage(0, 20, List.of(), 10), StageSpec.of(1, 1, List.of(0), 10)));
+    }
+
+    private void assertQueryRunsOnFullSpool(QuerySpec spec) {
         options.properties.remove("query.max-result-fraction");
         options.spoolNodeCount = 3;
         SimulatedCluster cluster = SimulatedCluster.start(options);
@@ -246,13 +258,11 @@ class SpoolCapacityTest {
                 "a full spool",
                 60_000,
                 () -> large.isDone() || (large.status != null && "spool space".equals(large.status.waitReason())));
-        SimulatedClient small = cluster.submit(
-                QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withOutputBytes(2 * MEGABYTE)),
-                Session.of("other", null, null, 0));
-        assertThat(cluster.measureQueryMillis(small))
-                .as("the small query's milliseconds")
+        SimulatedClient other = cluster.submit(spec, Session.of("other", null, null, 0));
+        assertThat(cluster.measureQueryMillis(other))
+                .as("the other query's milliseconds")
                 .isLessThan(5000);
-        assertThat(small.failure).isNull();
+        assertThat(other.failure).isNull();
     }
 
     private static SimulatedClient startReadersOfLargeStage(SimulatedCluster cluster, int readerCount) {
