@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A gateway in front of three real coordinators. */
 class LeaderHandoverIT {
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(20);
 
     private final Closer resources = Closer.create();
 
