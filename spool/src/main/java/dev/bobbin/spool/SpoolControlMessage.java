@@ -47,6 +47,12 @@ public sealed interface SpoolControlMessage {
      */
     record RecordLogSequence(long term, long logId, long logSequence) implements Command {}
 
+    /** Makes the node sync its log position now, and not at the next periodic save. */
+    record SaveLogPosition(long term) implements Command {}
+
+    /** Answers {@link SaveLogPosition}. A node that cannot save does not answer. */
+    record LogPositionSaved(LogPosition position) implements Report {}
+
     /** Makes a node of a log with a lower ID discard all its replicas and its term, and adopt {@code logId}. */
     record ReplaceLog(long term, long logId) implements Command {}
 

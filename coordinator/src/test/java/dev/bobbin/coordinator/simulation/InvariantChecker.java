@@ -121,6 +121,13 @@ final class InvariantChecker {
         });
     }
 
+    /** Returns a checker with an empty log that knows the replicas that were synced so far. */
+    InvariantChecker createForReplay() {
+        InvariantChecker checker = new InvariantChecker();
+        checker.syncedReplicas.addAll(syncedReplicas);
+        return checker;
+    }
+
     void onReplicaSynced(SpoolEndpoint node, AttemptId objectId) {
         syncedReplicas.add(new ReplicaKey(node.incarnation(), objectId));
         deletedReplicas.remove(new ReplicaKey(node.incarnation(), objectId));

@@ -3,8 +3,11 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.api.NodeState;
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.LogPosition;
-import dev.bobbin.testing.ExpectedFailure;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What the leader concludes from the log positions of the spool nodes. */
@@ -66,12 +69,47 @@ class LogLossTest {
     }
 
     @Test
-    @ExpectedFailure("log-tail-lost-with-spool-nodes")
     void lossOfTheLastAcknowledgedEntryIsDetectedAfterACrashOfTheSpoolNodes() {
         cluster.events.runFor(5000);
         int entryCount = cluster.log.entries.size();
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 600_000));
         cluster.events.runUntil("the registration", 5000, () -> client.queryId != null);
+        assertLossIsDetectedAfterCrash(entryCount);
+    }
+
+    @Test
+    void lossOfAnAcknowledgedCancellationIsDetectedAfterACrashOfTheSpoolNodes() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 600_000));
+        cluster.events.runFor(5000);
+        int entryCount = cluster.log.entries.size();
+        CompletableFuture<?> response = cluster.log
+                .getLeader()
+                .coordinator
+                .getRequests()
+                .cancel(client.queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Canceled"));
+        cluster.events.runUntil("the cancellation", 500, response::isDone);
+        assertLossIsDetectedAfterCrash(entryCount);
+    }
+
+    @Test
+    void lossOfAPartlyReadResultIsDetectedAfterACrashOfTheSpoolNodes() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 4, 5100));
+        cluster.events.runFor(5000);
+        int entryCount = cluster.log.entries.size();
+        cluster.events.runUntil("the first page", 60_000, () -> !client.pages.isEmpty());
+        assertLossIsDetectedAfterCrash(entryCount);
+    }
+
+    @Test
+    void registrationIsAcknowledgedAlthoughNoSpoolNodeSavesTheSequence() {
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.diskHealth = DiskStatus.Health.READS_STALLED);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.events.runFor(5000);
+        assertThat(client.queryId).isNotNull();
+    }
+
+    private void assertLossIsDetectedAfterCrash(int entryCount) {
         cluster.spoolNodes.forEach(node -> node.crash(true));
         cluster.log.rollBack(entryCount);
         cluster.spoolNodes.forEach(SimulatedSpoolNode::start);

@@ -145,6 +145,26 @@ class QueryIsolationTest {
     }
 
     @Test
+    @ExpectedFailure("leader-crash-by-running-attempt-not-attributed")
+    void queryWhoseRunningAttemptStopsEveryLeaderFails() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 4 * HOUR_MILLIS));
+        cluster.events.runFor(2000);
+
+        for (int crashCount = 0; crashCount < 30 && !client.isDone(); crashCount++) {
+            cluster.events.runUntil(
+                    "a leader with a running attempt",
+                    600_000,
+                    () -> isElectionLogged() && (client.isDone() || hasRunningAttempt()));
+            cluster.events.runFor(3000);
+            if (hasRunningAttempt()) {
+                restartLeader();
+            }
+        }
+
+        assertThat(client.failure).extracting(Failure::name).isEqualTo("QUERY_CAUSED_FAILOVERS");
+    }
+
+    @Test
     void slowPlanningSurvivesRegularFailoversThatAreLongerThanTheStableTerm() {
         cluster.options.minPlanningMillis = 30_000;
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 1000));
@@ -256,8 +276,13 @@ class QueryIsolationTest {
         assertThat(cluster.startedAttempts).hasSize(4);
     }
 
+    /** Until the new leader's first entry is committed, the state describes the queries of its predecessor. */
+    private boolean isElectionLogged() {
+        return cluster.log.getLeader() != null && cluster.log.entries.getLast().term() == cluster.log.getTerm();
+    }
+
     private boolean isResumed(SimulatedClient client) {
-        return cluster.log.getLeader() != null
+        return isElectionLogged()
                 && cluster.checker
                         .state
                         .findQuery(client.queryId)
@@ -266,6 +291,10 @@ class QueryIsolationTest {
                         .map(Query::getResumption)
                         .filter(resumption -> resumption.inProgress() || resumption.interruptionCount() == 0)
                         .isPresent();
+    }
+
+    private boolean hasRunningAttempt() {
+        return !cluster.workers.stream().allMatch(SimulatedWorker::isEmpty);
     }
 
     private void restartLeader() {

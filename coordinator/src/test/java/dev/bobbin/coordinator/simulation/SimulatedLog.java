@@ -58,7 +58,7 @@ final class SimulatedLog {
         entries.subList(entryCount, entries.size()).clear();
         uncommittedEntry = null;
         term = entries.getLast().term();
-        cluster.checker = new InvariantChecker();
+        cluster.checker = cluster.checker.createForReplay();
         entries.forEach(cluster.checker::onCommitted);
         cluster.coordinators.forEach(SimulatedCoordinator::dropSnapshot);
         cluster.coordinators.forEach(SimulatedCoordinator::start);

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -219,6 +220,14 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     @Override
     public void saveLogPosition(LogPosition position) {
         savedPosition = position;
+    }
+
+    @Override
+    public void startLogPositionSave(Consumer<LogPosition> onSaved) {
+        if (diskHealth == DiskStatus.Health.HEALTHY) {
+            savedPosition = catalog.getLogPosition();
+            onSaved.accept(savedPosition);
+        }
     }
 
     @Override

@@ -15,10 +15,12 @@ import dev.bobbin.spool.SpoolControlMessage.EndQuery;
 import dev.bobbin.spool.SpoolControlMessage.Heartbeat;
 import dev.bobbin.spool.SpoolControlMessage.Inventory;
 import dev.bobbin.spool.SpoolControlMessage.ListInventory;
+import dev.bobbin.spool.SpoolControlMessage.LogPositionSaved;
 import dev.bobbin.spool.SpoolControlMessage.RecordLogSequence;
 import dev.bobbin.spool.SpoolControlMessage.ReplaceLog;
 import dev.bobbin.spool.SpoolControlMessage.ReplicaLost;
 import dev.bobbin.spool.SpoolControlMessage.Report;
+import dev.bobbin.spool.SpoolControlMessage.SaveLogPosition;
 import dev.bobbin.spool.SpoolControlMessage.ScrubObjects;
 import dev.bobbin.spool.SpoolControlMessage.SetDraining;
 import dev.bobbin.spool.SpoolEndpoint;
@@ -68,6 +70,9 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
 
         /** Stores a position with a new log ID or term for the next start of the node. This method alone may block. */
         void saveLogPosition(LogPosition position);
+
+        /** Stores the catalog's latest position in the background, and passes it to {@code onSaved} if that succeeds. */
+        void startLogPositionSave(Consumer<LogPosition> onSaved);
     }
 
     private final SpoolEndpoint endpoint;
@@ -181,7 +186,7 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
         return sealedReplicas.size();
     }
 
-    /** Runs a command unless its term is stale. {@code sender} receives the answer to {@link ListInventory}. */
+    /** Runs a command unless its term is stale. {@code sender} receives the answer, if the command has one. */
     public synchronized void handleCommand(Command command, Consumer<Report> sender) {
         if (!updatePosition(command)) {
             return;
@@ -199,6 +204,8 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
             }
             case ScrubObjects scrub -> environment.startScrub(scrub.objects());
             case RecordLogSequence _ -> {}
+            case SaveLogPosition _ ->
+                environment.startLogPositionSave(saved -> sender.accept(new LogPositionSaved(saved)));
             case ReplaceLog _ -> discardAllReplicas();
             case SetDraining drain -> draining = drain.draining();
         }

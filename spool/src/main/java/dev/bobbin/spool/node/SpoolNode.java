@@ -30,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ public final class SpoolNode implements AutoCloseable {
     private final ReplicaCopier copier;
     private final ReplicaScrubber scrubber;
     private final Executor repairExecutor;
+    private final Executor logPositionExecutor;
     private final CoordinatorLinks coordinators;
 
     public static SpoolNode start(Configuration configuration) {
@@ -81,6 +83,7 @@ public final class SpoolNode implements AutoCloseable {
         Executor writeExecutor = registerExecutor(createExecutor("spool-write", WRITE_THREAD_COUNT));
         Executor readExecutor = registerExecutor(createExecutor("spool-read", READ_THREAD_COUNT));
         repairExecutor = registerExecutor(createExecutor("spool-repair", REPAIR_THREAD_COUNT));
+        logPositionExecutor = registerExecutor(createExecutor("spool-log-save", 1));
         // Heartbeats have their own event loop, so that they never wait behind bulk data.
         RpcTransport controlTransport = new RpcTransport(configuration, "spool-control", 1);
         int eventLoopCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_EVENT_LOOP_COUNT);
@@ -126,7 +129,7 @@ public final class SpoolNode implements AutoCloseable {
         startPeriodicTask("spool-maintenance", this::runMaintenance);
         startPeriodicTask("spool-scrub", scrubber::scrubReplicas);
         startPeriodicTask(
-                "spool-log-position", () -> saveLogPosition(store.getCatalog().getLogPosition()));
+                "spool-log-position", () -> saveLogPosition(store.getCatalog().getLogPosition(), _ -> {}));
         if (configuration.find(NodeConfig.HTTP_PORT).isPresent()) {
             MonitoringServer.start(
                             configuration,
@@ -177,9 +180,10 @@ public final class SpoolNode implements AutoCloseable {
         }
     }
 
-    private void saveLogPosition(LogPosition position) {
+    private void saveLogPosition(LogPosition position, Consumer<LogPosition> onSaved) {
         try {
             metadata.saveLogPosition(position);
+            onSaved.accept(position);
         } catch (IOException e) {
             LOG.error("Cannot save {}, which is therefore lost at a restart: {}", position, e.toString());
         }
@@ -221,7 +225,13 @@ public final class SpoolNode implements AutoCloseable {
 
         @Override
         public void saveLogPosition(LogPosition position) {
-            SpoolNode.this.saveLogPosition(position);
+            SpoolNode.this.saveLogPosition(position, _ -> {});
+        }
+
+        @Override
+        public void startLogPositionSave(Consumer<LogPosition> onSaved) {
+            logPositionExecutor.execute(
+                    () -> SpoolNode.this.saveLogPosition(store.getCatalog().getLogPosition(), onSaved));
         }
 
         @Override

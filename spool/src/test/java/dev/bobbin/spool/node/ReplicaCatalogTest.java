@@ -12,6 +12,7 @@ import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -63,6 +64,9 @@ class ReplicaCatalogTest implements ReplicaCatalog.Environment {
 
     @Override
     public void saveLogPosition(LogPosition position) {}
+
+    @Override
+    public void startLogPositionSave(Consumer<LogPosition> onSaved) {}
 
     @Override
     public void startScrub(List<AttemptId> objectIds) {}

@@ -141,7 +141,9 @@ class CombinedRowsTest {
     void displacedFieldOfAnExtractedRowFails() {
         executeQuery("CREATE TABLE pairs (pair row(point row(lat bigint, lon bigint), size row(x bigint, y bigint)))");
 
-        assertThat(engine.execute("INSERT INTO pairs SELECT ROW(c[2], c[1]) FROM (SELECT coalesce(ROW(ROW(1, 2), p), ROW(ROW(1, 2), ROW(0, 0))) c FROM source)").errorName())
+        assertThat(engine.execute(
+                                "INSERT INTO pairs SELECT ROW(c[2], c[1]) FROM (SELECT coalesce(ROW(ROW(1, 2), p), ROW(ROW(1, 2), ROW(0, 0))) c FROM source)")
+                        .errorName())
                 .isEqualTo("TYPE_MISMATCH");
     }
 

@@ -135,7 +135,7 @@ public final class EndedQueries {
                                         queryId,
                                         committed.get().hasEnded() ? "; a drain no longer waits for its client" : "")));
             } else {
-                onKilled.run();
+                spool.getLogWitnesses().runWhenSaved(queryId, onKilled);
             }
         });
     }

@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.scheduler.commit;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.NotLeaderException;
 import dev.bobbin.coordinator.scheduler.CatalogChanges;
+import dev.bobbin.coordinator.scheduler.spool.LogWitnesses;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.Admission;
 import dev.bobbin.coordinator.state.Change;
@@ -69,6 +70,7 @@ public final class ChangeCommitter {
     private final LeaderContext context;
     private final CatalogChanges catalogs;
     private final CommitGate gate;
+    private final LogWitnesses witnesses;
     private final CommitPriorities priorities;
     private final Function<Query, CompletableFuture<QueryFinished>> runDescriber;
     private final Map<QueryId, Commit> commits = new LinkedHashMap<>();
@@ -78,11 +80,13 @@ public final class ChangeCommitter {
             LeaderContext context,
             CatalogChanges catalogs,
             CommitGate gate,
+            LogWitnesses witnesses,
             Function<Query, CompletableFuture<QueryFinished>> runDescriber) {
         this.runDescriber = runDescriber;
         this.context = context;
         this.catalogs = catalogs;
         this.gate = gate;
+        this.witnesses = witnesses;
         priorities = new CommitPriorities(getMaxPriorityMillis());
     }
 
@@ -186,7 +190,7 @@ public final class ChangeCommitter {
                 commit.deadlineMillis += context.getMillis() - commit.permitRequestMillis;
                 context.getLog().append(new CommitPermitted(commit.query.getId()), () -> {
                     if (!commit.query.hasEnded()) {
-                        permit.complete(null);
+                        witnesses.runWhenSaved(commit.query.getId(), () -> permit.complete(null));
                     }
                 });
             });

@@ -114,8 +114,12 @@ public final class ClientRequests {
                 new QueryRegistered(queryId, slugKey, sql, session, group.name(), gatewayWaitMillis);
         statementQuota.checkRegistration(registration);
         queries.register(registration, group, () -> {
-            respondWithStatus(context.getState().findQuery(queryId).orElseThrow(), response);
-            queries.find(queryId).ifPresent(planner::requestPlan);
+            Query query = context.getState().findQuery(queryId).orElseThrow();
+            spool.getLogWitnesses().runWhenSaved(queryId, () -> {
+                respondWithStatus(query, response);
+                // If planning stopped the leader before the response, the client would register the statement again.
+                queries.find(queryId).ifPresent(planner::requestPlan);
+            });
         });
         statementQuota.addRegistration(registration);
         return trackResponse(response);
@@ -185,6 +189,9 @@ public final class ClientRequests {
                 response.completeExceptionally(new BobbinException(
                         CoordinatorErrorCode.RESULT_LOST,
                         "Both replicas of page %d of query %s are lost".formatted(pageIndex, queryId)));
+            } else if (pageIndex == 0 && findPage(query, 1).isPresent()) {
+                // If the log lost the result's winners unnoticed, the later pages could come from other attempts.
+                spool.getLogWitnesses().runWhenSaved(queryId, () -> response.complete(location.get()));
             } else {
                 response.complete(location.get());
             }
@@ -313,7 +320,15 @@ public final class ClientRequests {
 
     /** An exception fails the response, so that no request stays unanswered. */
     private void respondWithStatus(Query query, CompletableFuture<QueryStatus> response) {
-        var _ = response.completeAsync(() -> reporter.createStatus(query), Runnable::run);
+        Runnable respond = () -> {
+            var _ = response.completeAsync(() -> reporter.createStatus(query), Runnable::run);
+        };
+        if (query.hasFailed()) {
+            // If the log lost the failure unnoticed, a write could commit after its client was told that it had failed.
+            spool.getLogWitnesses().runWhenSaved(query.getId(), respond);
+        } else {
+            respond.run();
+        }
     }
 
     private RuntimeException describeUnknownQuery(QueryId queryId) {

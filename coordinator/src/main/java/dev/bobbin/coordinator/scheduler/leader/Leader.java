@@ -113,7 +113,8 @@ final class Leader {
         CommitGate commitGate = new CommitGate(context, deadlines::checkRunTime);
         requests = new ClientRequests(
                 context, queries, statementQuota, endedQueries, workers, spool, statementPlanner, reporter, commitGate);
-        committer = new ChangeCommitter(context, catalogChanges, commitGate, this::describeRun);
+        committer =
+                new ChangeCommitter(context, catalogChanges, commitGate, spool.getLogWitnesses(), this::describeRun);
         cleaner = new ChangeCleaner(context, catalogChanges);
         List<QueryRun> inherited = state.getQueries().stream()
                 .filter(query -> !query.hasEnded())

@@ -19,6 +19,7 @@ import dev.bobbin.spool.SpoolControlMessage.CopyFinished;
 import dev.bobbin.spool.SpoolControlMessage.EndQuery;
 import dev.bobbin.spool.SpoolControlMessage.Heartbeat;
 import dev.bobbin.spool.SpoolControlMessage.Inventory;
+import dev.bobbin.spool.SpoolControlMessage.LogPositionSaved;
 import dev.bobbin.spool.SpoolControlMessage.ReplicaLost;
 import dev.bobbin.spool.SpoolControlMessage.Report;
 import dev.bobbin.spool.SpoolControlMessage.ScrubObjects;
@@ -45,6 +46,7 @@ public final class SpoolManager {
     private final ReplicaRepairer repairer;
     private final ReplicaPlacement placement;
     private final LogLossDetector logLossDetector;
+    private final LogWitnesses logWitnesses;
 
     public SpoolManager(LeaderContext context, LiveQueries queries) {
         this.context = context;
@@ -59,10 +61,15 @@ public final class SpoolManager {
                 readFailures,
                 new RepairDelayPolicy(context.getSettings().repairDelayMillis(), queries, nodes));
         this.logLossDetector = new LogLossDetector(context, queries, nodes);
+        this.logWitnesses = new LogWitnesses(context, nodes, logLossDetector);
     }
 
     public SpoolNodes getNodes() {
         return nodes;
+    }
+
+    public LogWitnesses getLogWitnesses() {
+        return logWitnesses;
     }
 
     public LogLossDetector getLogLossDetector() {
@@ -106,6 +113,7 @@ public final class SpoolManager {
                     nodes.recordCorruptReplica(node);
                     node.scheduleEarlyInventory();
                 }
+                case LogPositionSaved saved -> logWitnesses.onPositionSaved(saved.position());
                 case Heartbeat _ -> {}
             }
         });
