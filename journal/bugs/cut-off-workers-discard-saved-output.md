@@ -6,9 +6,9 @@
 - **Cause:** After a failed recomputation, an object is awaited for 60 s only if its nodes are absent. One that `ReadFailures` had marked
   was recomputed again at once, and the second failure ends the query. The failed reads of a worker that was itself paused or cut off
   counted against the object too.
-- **Fix:** After a failed recomputation, reads must have failed for 60 s. An attempt whose worker was suspected gives no evidence.
-- **Failed attempts:** None.
-- **Cost:** A query whose output is really lost, and cannot be recomputed, fails 45 s later. An outage of over 60 s still fails such a query,
-  as it does when the nodes are absent.
+- **Fix:** After a failed recomputation, reads must fail for another 60 s. An attempt whose worker was suspected gives no evidence.
+- **Failed attempts:** Rejected without a run: clearing the evidence when a reader commits, since that reader may not have needed the object.
+- **Cost:** A query whose output is really lost, and cannot be recomputed, fails 60 s later. An outage of over 75 s still fails such a query,
+  as one of the nodes does. Workers do not report successful reads, so two failures within 2 minutes can still start a needless recomputation.
 - **Test:** `SpoolOutageTest.outputThatCannotBeRecomputedIsKeptWhileWorkersCannotReachItsNodes` and
   `failedReadsOfAWorkerThatWasCutOffStartNoRecomputation`.

@@ -22,7 +22,7 @@ final class ReadFailures {
     private final SpoolNodes nodes;
     private final Map<AttemptId, Outage> outages = new HashMap<>();
 
-    /** By object, a duration for which enough workers have failed to read it or another object on its nodes. */
+    /** By object, the timeout through which enough workers have failed to read it or another object on its nodes. */
     private final Map<AttemptId, Long> unreadableMillis = new HashMap<>();
 
     ReadFailures(LeaderContext context, SpoolNodes nodes) {
@@ -47,19 +47,24 @@ final class ReadFailures {
                         >= Math.min(
                                 MIN_WORKER_COUNT,
                                 context.getState().getWorkerIds().size())) {
-            context.getState().findWinner(objectId).ifPresent(winner -> markUnreadable(winner, outageMillis));
+            context.getState().findWinner(objectId).ifPresent(this::markUnreadable);
         }
     }
 
     /** Includes the query's other objects that depend on the same nodes, since finding each by itself would take a timeout. */
-    private void markUnreadable(SavedObject object, long outageMillis) {
+    private void markUnreadable(SavedObject object) {
+        long timeoutMillis = getTimeoutMillis(object.attemptId());
         context.getState().findQuery(object.attemptId().taskId().queryId()).stream()
                 .flatMap(query -> query.getStages().stream())
                 .flatMap(stage -> stage.getWinners().stream())
                 .filter(other -> other.replicas().stream()
                         .allMatch(replica -> object.replicas().contains(replica)
                                 || !nodes.getNode(replica).isReadable()))
-                .forEach(other -> unreadableMillis.merge(other.attemptId(), outageMillis, Math::max));
+                .forEach(other -> {
+                    unreadableMillis.merge(other.attemptId(), timeoutMillis, Math::max);
+                    // The failures may be from separate short outages, so they justify no second recomputation.
+                    outages.remove(other.attemptId());
+                });
     }
 
     boolean isUnreadable(AttemptId objectId) {
