@@ -173,6 +173,20 @@ class SpoolOutageTest {
     }
 
     @Test
+    void overdueCopyEndsItsRepair() {
+        options.spoolNodeCount = 7;
+        options.rackCount = 7;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.runUntilDone(
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withOutputBytes(7_500_000))));
+        options.spoolBytesPerSecond = 150_000;
+        listReplicaHolders(cluster).getFirst().crash(true);
+
+        assertThat(cluster.events.runUntil("the repair", 600_000, cluster::isFullyReplicated))
+                .isBetween(50_000L, 70_000L);
+    }
+
+    @Test
     void readerSurvivesAPauseOfBothReplicasInEachOfTwentyAttempts() {
         options.spoolNodeCount = 2;
         SimulatedCluster cluster = SimulatedCluster.start(options);

@@ -19,6 +19,10 @@ final class RepairTargets {
 
     private static final class CopyQueue {
         final Map<AttemptId, Long> sizesBytes = new HashMap<>();
+
+        /** The copies that were given to another target, and that this one may still finish first. */
+        final Set<AttemptId> overdueObjectIds = new HashSet<>();
+
         long lastProgressMillis;
         long avoidedUntilMillis = Long.MIN_VALUE;
     }
@@ -53,6 +57,15 @@ final class RepairTargets {
         queue.lastProgressMillis = context.getMillis();
     }
 
+    boolean hasOverdueCopy(RemoteSpoolNode target, AttemptId objectId) {
+        return getQueue(target).overdueObjectIds.contains(objectId);
+    }
+
+    /** Returns whether the copy was overdue. */
+    boolean removeOverdueCopy(RemoteSpoolNode target, AttemptId objectId) {
+        return getQueue(target).overdueObjectIds.remove(objectId);
+    }
+
     void recordFailure(RemoteSpoolNode target) {
         getQueue(target).avoidedUntilMillis =
                 context.getMillis() + context.getSettings().quarantineMillis();
@@ -65,8 +78,12 @@ final class RepairTargets {
             boolean overdue = !queue.sizesBytes.isEmpty() && isOverdue(queue);
             if (overdue) {
                 recordFailure(target);
+                queue.overdueObjectIds.addAll(queue.sizesBytes.keySet());
             }
-            if (overdue || !target.isReachable() || target.isDiskStalled()) {
+            boolean unavailable = !target.isReachable() || target.isDiskStalled();
+            queue.overdueObjectIds.removeIf(objectId ->
+                    unavailable || context.getState().findWinner(objectId).isEmpty());
+            if (overdue || unavailable) {
                 objectIds.addAll(queue.sizesBytes.keySet());
                 queue.sizesBytes.clear();
             }

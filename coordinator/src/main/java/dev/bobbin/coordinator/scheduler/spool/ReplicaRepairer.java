@@ -108,7 +108,7 @@ final class ReplicaRepairer {
     }
 
     boolean isRepairing(AttemptId objectId, RemoteSpoolNode target) {
-        return target.equals(repairTargets.get(objectId));
+        return target.equals(repairTargets.get(objectId)) || targets.hasOverdueCopy(target, objectId);
     }
 
     /**
@@ -143,11 +143,20 @@ final class ReplicaRepairer {
     }
 
     void onRepairFinished(RemoteSpoolNode target, AttemptId objectId, boolean copied) {
+        Optional<SavedObject> winner = context.getState().findWinner(objectId);
+        if (targets.removeOverdueCopy(target, objectId)
+                && copied
+                && !finishedRepairs.contains(objectId)
+                && winner.filter(this::isUnderReplicated).isPresent()) {
+            RemoteSpoolNode successor = repairTargets.put(objectId, target);
+            if (successor != null) {
+                targets.removeCopy(successor, objectId);
+            }
+        }
         if (!isRepairing(objectId, target) || finishedRepairs.contains(objectId)) {
             return;
         }
         targets.removeCopy(target, objectId);
-        Optional<SavedObject> winner = context.getState().findWinner(objectId);
         if (copied && winner.isPresent()) {
             finishedRepairs.add(objectId);
             ReplicaAdded added = new ReplicaAdded(objectId, target.getEndpoint(), selectReplacedNodeId(winner.get()));
