@@ -9,7 +9,7 @@
 | Any number of recomputations while two spool nodes were absent, and any loss near a destructive fault | `ReplicaInventory` reads the object headers on the faulty nodes, and `ReplicaEvidence` allows only what those objects explain |
 | Any `TRANSACTION_CONFLICT`, any number of times. One that had committed was invisible too, since the repetition updated its batch | Every submission is recorded, and needs a concurrent commit. A repetition inserts the batch again |
 | Leftover files with `--merge` | The files are audited after `optimize` and `expire_snapshots` |
-| Refused connections and hanging bodies after a gateway's kill, in CI | The HTTP client fails on both, and the stock clients run beside it. They may lose only a response that the kill truncates, as P3 says |
+| Refused connections and hanging bodies after a gateway's kill, in CI | The HTTP client fails on both, and the stock clients run beside it. They may lose a request that the gateway has accepted, even before the first byte of its response, which is more than P3 exempts |
 | A planner that ignores cancels, once the reduced recursion was planned before its cancel | `ENDLESS_PLANNING` folds a constant of 10^12 steps, and must start no task. Both earlier recursions still run, under other names |
 | A broken limit on the spanning query's attempts, up to its margin of work | The time of its winners is compared with the elapsed time |
 

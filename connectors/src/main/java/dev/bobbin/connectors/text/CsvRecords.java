@@ -225,15 +225,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return endOfData();
         }
         Row row = new Row(cells);
-        if (header.size() > 1
-                && !Boolean.FALSE.equals(hasTotalsRow)
-                && !hasLaterDataRow()
-                && CsvTotals.mayBeTotalsRow(cells, file, delimiter, dataOffset)) {
-            if (hasTotalsRow == null) {
-                throw row.createError(
-                        "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them"
-                                .formatted(TextOptions.DECLARATION_FILE_NAME));
-            }
+        if (header.size() > 1 && !Boolean.FALSE.equals(hasTotalsRow) && !hasLaterDataRow() && isTotalsRow(row)) {
             return endOfData();
         }
         String defect = validator.findDefect(cells);
@@ -245,6 +237,25 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         }
         rowCount++;
         return row;
+    }
+
+    /** Fails if the declaration and the content of {@code lastRow} leave that open. */
+    private boolean isTotalsRow(Row lastRow) {
+        if ((hasTotalsRow == null && !CsvTotals.hasOnlyLabel(lastRow.cells))
+                || !CsvTotals.hasSum(lastRow.cells, file, delimiter, dataOffset)) {
+            return false;
+        }
+        if (hasTotalsRow == null) {
+            throw lastRow.createError(
+                    "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them"
+                            .formatted(TextOptions.DECLARATION_FILE_NAME));
+        }
+        if (!CsvTotals.hasLabel(lastRow.cells)) {
+            throw lastRow.createError(
+                    "the last row has the sum of the others, but no cell 'Total'; add that label, or set totalsRow to false in %s and filter the totals in the query"
+                            .formatted(TextOptions.DECLARATION_FILE_NAME));
+        }
+        return true;
     }
 
     @Override

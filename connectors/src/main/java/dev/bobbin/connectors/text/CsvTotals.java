@@ -3,7 +3,6 @@ package dev.bobbin.connectors.text;
 import com.google.common.primitives.Doubles;
 import dev.bobbin.connectors.text.CsvTokenizer.Cells;
 import dev.bobbin.core.thread.ThreadControl;
-import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -15,18 +14,21 @@ final class CsvTotals {
 
     private CsvTotals() {}
 
-    /**
-     * Returns whether {@code lastRow} has a label such as "Total" and otherwise only numbers, of which one is the sum of its column.
-     * Only a row of this shape makes it read {@code file} again, from {@code dataOffset}.
-     */
-    static boolean mayBeTotalsRow(Cells lastRow, TextFile file, char delimiter, long dataOffset) {
-        List<String> labels = lastRow.getTexts().stream()
-                .map(String::strip)
-                .filter(text -> text.chars().anyMatch(Character::isLetter))
-                .toList();
-        if (labels.size() != 1 || !LABEL.matcher(labels.getFirst()).matches()) {
-            return false;
-        }
+    /** Returns whether {@code row} has a label such as "Total", and no other text. */
+    static boolean hasOnlyLabel(Cells row) {
+        return hasLabel(row)
+                && row.getTexts().stream()
+                                .filter(text -> text.chars().anyMatch(Character::isLetter))
+                                .count()
+                        == 1;
+    }
+
+    static boolean hasLabel(Cells row) {
+        return row.getTexts().stream().map(String::strip).anyMatch(LABEL.asMatchPredicate());
+    }
+
+    /** Returns whether {@code lastRow} has the sum of a column. This reads {@code file} again, whose data starts at {@code dataOffset}. */
+    static boolean hasSum(Cells lastRow, TextFile file, char delimiter, long dataOffset) {
         double[] sums = new double[lastRow.getCount()];
         long[] nonzeroCounts = new long[sums.length];
         try (TextFile reopenedFile = file.reopen()) {

@@ -31,6 +31,16 @@ class CsvTotalsTest extends TextTableFixture {
     }
 
     @Test
+    void declaredTotalsAreNeverReadAsData() throws IOException {
+        writeFile("_schema.json", "{\"totalsRow\": true}");
+        writeFile("a.csv", "name,unit,amount\nAnn,kg,1\nBob,kg,2\nTotal,kg,3\n");
+        assertThat(readRows()).hasSize(2);
+
+        writeFile("b.csv", "name,unit,amount\nAnn,kg,1\nBob,kg,2\n,,3\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("no cell 'Total'");
+    }
+
+    @Test
     void refusesATotalsRowAfterTheInspectedRows() throws IOException {
         writeFile("a.csv", "name,amount\n" + "Ann,2\n".repeat(60_000) + "Total,120000\n");
         assertThatThrownBy(this::readRows).hasMessageContaining("totalsRow");
