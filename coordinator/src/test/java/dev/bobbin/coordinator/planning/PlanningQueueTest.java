@@ -2,11 +2,15 @@ package dev.bobbin.coordinator.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -14,6 +18,22 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class PlanningQueueTest {
     private static final QueryId HEAVY_QUERY = new QueryId("heavy_c1");
+
+    /** Each started job keeps its splits and tasks in the heap. */
+    @Test
+    @ExpectedFailure("large-scan-burst-causes-elections")
+    void burstOfLongJobsDoesNotStartAtOnce() throws InterruptedException {
+        CountDownLatch started = new CountDownLatch(100);
+        try (PlanningQueue queue = new PlanningQueue("test-")) {
+            for (int index = 0; index < 100; index++) {
+                var _ = queue.submit(new QueryId("q" + index + "_c1"), () -> {
+                    started.countDown();
+                    return Uninterruptibles.awaitUninterruptibly(started, Duration.ofSeconds(40));
+                });
+            }
+            assertThat(started.await(30, TimeUnit.SECONDS)).isFalse();
+        }
+    }
 
     @Test
     void endlessJobsDelayNoOtherJobAndStopWhenCanceled() throws InterruptedException {
