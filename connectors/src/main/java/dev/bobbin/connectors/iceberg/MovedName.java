@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +15,7 @@ import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 
@@ -66,7 +68,7 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
             long number = groupNumbers.getOrDefault(snapshot.snapshotId(), snapshot.sequenceNumber());
             if (hasName(schema, mappedFieldId)) {
                 lastRevertedNumber = Math.max(lastRevertedNumber, number);
-            } else if (number != 0 && hasName(schema, fieldId)) {
+            } else if (hasName(schema, fieldId)) {
                 lastMovedNumber = Math.max(lastMovedNumber, number);
             }
         }
@@ -80,7 +82,7 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
         return field != null && field.name().toLowerCase(Locale.ROOT).equals(name.toLowerCase(Locale.ROOT));
     }
 
-    /** In format version 1, any other snapshot may precede the move without being in a group. */
+    /** In format version 1, any other snapshot may precede the move without being in a stored group. */
     private static boolean hasAddedFiles(Snapshot snapshot) {
         return snapshot.summary() != null
                 && PropertyUtil.propertyAsLong(snapshot.summary(), SnapshotSummary.ADDED_FILES_PROP, 0) > 0;
@@ -91,7 +93,7 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
      *
      * @param moves oldest first
      */
-    static MappedFields moveNames(MappedFields mapping, List<MovedName> moves) {
+    static MappedFields moveNames(MappedFields mapping, List<MovedName> moves, Schema schema) {
         if (moves.isEmpty()) {
             return mapping;
         }
@@ -110,11 +112,23 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
                         name);
             }
         }
-        return MappedFields.of(fields.stream()
-                .map(field -> MappedField.of(
-                        field.id(),
-                        names.get(field.id()),
-                        field.nestedMapping() == null ? null : moveNames(field.nestedMapping(), moves)))
-                .toList());
+        List<MappedField> movedFields = new ArrayList<>();
+        for (MappedField field : fields) {
+            movedFields.add(MappedField.of(
+                    field.id(),
+                    names.removeAll(field.id()),
+                    field.nestedMapping() == null ? null : moveNames(field.nestedMapping(), moves, schema)));
+        }
+        // A field that has only moved names has none in the stored mapping, and PyIceberg removes such entries.
+        for (int id : names.keySet()) {
+            Types.NestedField field = schema.findField(id);
+            if (field != null) {
+                movedFields.add(MappedField.of(
+                        id,
+                        names.get(id),
+                        MappingUtil.create(new Schema(field)).find(id).nestedMapping()));
+            }
+        }
+        return MappedFields.of(movedFields);
     }
 }

@@ -2,12 +2,17 @@ package dev.bobbin.connectors.iceberg;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.MappedFields;
 
@@ -29,13 +34,45 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
     /** Returns the stored history, followed by the moves that other engines have reverted since. */
     public static NameHistory of(TableMetadata table) {
         NameHistory stored = parseProperties(table);
-        Map<Long, Long> groupNumbers = stored.movedNames.isEmpty() ? Map.of() : stored.parseSequenceNumbers();
-        Stream<MovedName> reversals = MovedName.selectLastMoves(stored.movedNames).stream()
-                .flatMap(move -> move.findReversal(table, groupNumbers).stream());
+        if (stored.movedNames.isEmpty()) {
+            return stored;
+        }
+        NameHistory grouped = stored.groupRecentSnapshots(table);
+        Map<Long, Long> groupNumbers = grouped.parseSequenceNumbers();
+        List<MovedName> moves = new ArrayList<>(stored.movedNames);
+        MovedName.selectLastMoves(stored.movedNames)
+                .forEach(move -> move.findReversal(table, groupNumbers).ifPresent(moves::add));
+        return moves.equals(stored.movedNames)
+                ? stored
+                : new NameHistory(stored.addedNames, List.copyOf(moves), grouped.snapshotGroups);
+    }
+
+    /** Adds a group for each run of ungrouped snapshots of format version 1 that have the same schema. */
+    private NameHistory groupRecentSnapshots(TableMetadata table) {
+        Set<Long> groupedIds = parseSequenceNumbers().keySet();
+        List<Set<Long>> groups = new ArrayList<>();
+        Integer schemaId = null;
+        for (Snapshot snapshot : table.snapshots()) {
+            if (snapshot.sequenceNumber() == 0 && !groupedIds.contains(snapshot.snapshotId())) {
+                if (groups.isEmpty() || !Objects.equals(schemaId, snapshot.schemaId())) {
+                    groups.add(new HashSet<>());
+                    schemaId = snapshot.schemaId();
+                }
+                groups.getLast().add(snapshot.snapshotId());
+            }
+        }
         return new NameHistory(
-                stored.addedNames,
-                Stream.concat(stored.movedNames.stream(), reversals).toList(),
-                stored.snapshotGroups);
+                addedNames,
+                movedNames,
+                Stream.concat(snapshotGroups.stream(), groups.stream().map(NameHistory::formatGroup))
+                        .toList());
+    }
+
+    private static String formatGroup(Set<Long> snapshotIds) {
+        return snapshotIds.stream()
+                .sorted()
+                .map(id -> Long.toString(id, Character.MAX_RADIX))
+                .collect(Collectors.joining(","));
     }
 
     /** Returns {@code changed} with properties for the reversals that only the snapshots and schema of {@code base} show. */
@@ -55,14 +92,15 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
     }
 
     /** Returns the mapping for a file that has {@code sequenceNumber}. */
-    public MappedFields adjustMapping(MappedFields mapping, long sequenceNumber) {
+    public MappedFields adjustMapping(MappedFields mapping, Schema schema, long sequenceNumber) {
         return MovedName.moveNames(
                 MappedName.removeNames(
                         mapping,
                         addedNames.stream()
                                 .filter(name -> sequenceNumber <= name.lastSequenceNumber())
                                 .toList()),
-                selectMovesBefore(sequenceNumber));
+                selectMovesBefore(sequenceNumber),
+                schema);
     }
 
     /**
@@ -107,17 +145,15 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
         if (newIds.isEmpty()) {
             return FIRST_GROUP_NUMBER + snapshotGroups.size() - 1;
         }
-        properties.put(
-                getPropertyName(table, SNAPSHOT_GROUP_PREFIX, snapshotGroups.size()),
-                newIds.stream()
-                        .sorted()
-                        .map(id -> Long.toString(id, Character.MAX_RADIX))
-                        .collect(Collectors.joining(",")));
+        properties.put(getPropertyName(table, SNAPSHOT_GROUP_PREFIX, snapshotGroups.size()), formatGroup(newIds));
         return FIRST_GROUP_NUMBER + snapshotGroups.size();
     }
 
-    /** Adds {@code names}, and the moves of this history that {@code table} does not store yet, to {@code properties}. */
+    /** Adds {@code names}, and the moves and groups of this history that {@code table} does not store yet, to {@code properties}. */
     public void addMovedNames(TableMetadata table, List<MovedName> names, Map<String, String> properties) {
+        for (int index = listValues(table, SNAPSHOT_GROUP_PREFIX).size(); index < snapshotGroups.size(); index++) {
+            properties.put(getPropertyName(table, SNAPSHOT_GROUP_PREFIX, index), snapshotGroups.get(index));
+        }
         List<MovedName> moves =
                 Stream.concat(movedNames.stream(), names.stream()).toList();
         for (int index = listValues(table, MOVED_NAME_PREFIX).size(); index < moves.size(); index++) {

@@ -104,7 +104,9 @@ public record SnapshotDescriptor(
                 nameMappingJson == null
                         ? null
                         : nameHistory.adjustMapping(
-                                NameMappingParser.fromJson(nameMappingJson).asMappedFields(), split.sequenceNumber()),
+                                NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
+                                getSchema(),
+                                split.sequenceNumber()),
                 partitionValues,
                 split.lineage());
     }

@@ -182,9 +182,10 @@ class SchemaHistoryTest extends SharedTableFixture {
         assertThat(Scans.readRows(catalog, getTable(), "label")).isEqualTo(expected);
     }
 
-    @Test
-    void aRevertedMoveStillAppliesToEarlierFilesAfterAnExpiry() throws IOException {
-        assertRevertedMoveAppliesToEarlierFiles(2, () -> {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRevertedMoveStillAppliesToEarlierFilesAfterAnExpiry(int formatVersion) throws IOException {
+        assertRevertedMoveAppliesToEarlierFiles(formatVersion, () -> {
             Lakehouse lake = getLakehouse();
             lake.execute(Lakehouse.Write.of(
                     lake.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1)));
@@ -199,9 +200,14 @@ class SchemaHistoryTest extends SharedTableFixture {
     }
 
     @Test
-    @ExpectedFailure("moved-name-outlives-its-column")
-    void aRevertedMoveStillAppliesToEarlierFilesInFormatVersion1() throws IOException {
-        assertRevertedMoveAppliesToEarlierFiles(1, () -> {});
+    void movesANameToAFieldThatAnotherEngineRemovedFromTheMapping() throws IOException {
+        createTableWithMovedName(2);
+        append("SELECT 2 AS id, 'b' AS name", "{}", "");
+        table.updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, "[{\"field-id\": 2, \"names\": [\"Name\", \"title\"]}]")
+                .commit();
+        assertThat(Scans.readRows(catalog, getTable(), "name"))
+                .containsExactly(List.of(Value.NULL), List.of(Value.of("b")));
     }
 
     @Test
