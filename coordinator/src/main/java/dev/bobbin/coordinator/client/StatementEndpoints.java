@@ -18,6 +18,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
@@ -30,6 +31,7 @@ import dev.bobbin.http.Json;
 import dev.bobbin.http.ResponseBudget;
 import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
+import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.SessionHeaders;
 import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.http.protocol.SubmissionTokens;
@@ -137,9 +139,15 @@ final class StatementEndpoints {
     }
 
     private HttpReply answerPoll(HttpCall call) throws InterruptedException {
-        QueryId queryId = authorizeRequest(call).queryId();
+        QueryStatus initialStatus = authorizeRequest(call);
+        QueryId queryId = initialStatus.queryId();
         if (getToken(call) < 0) {
             return answerSubmission(call, queryId);
+        }
+        if (mustAwaitSubmitter(call, initialStatus)) {
+            // Clients do not pause between polls.
+            Thread.sleep(MAX_POLL_WAIT);
+            return createPollReply(call, initialStatus);
         }
         openResults.add(queryId);
         QueryStatus status = ServiceCalls.await(service.start(queryId, MAX_POLL_WAIT));
@@ -151,10 +159,19 @@ final class StatementEndpoints {
         return reply;
     }
 
+    /** Only its submitter starts an ordinary query, because a gateway may have told it that the query has failed. */
+    private static boolean mustAwaitSubmitter(HttpCall call, QueryStatus status) {
+        return getReaderId(call) != Delivery.SUBMITTER_READER_ID
+                && QuerySummary.UNPOLLED_REASON.equals(status.waitReason())
+                && !SessionProperties.getValue(status.session(), SessionProperties.DETACHED);
+    }
+
     HttpReply recordHeartbeat(HttpCall call) throws InterruptedException {
-        QueryId queryId = authorizeRequest(call).queryId();
-        openResults.add(queryId);
-        service.touch(queryId);
+        QueryStatus status = authorizeRequest(call);
+        if (!mustAwaitSubmitter(call, status)) {
+            openResults.add(status.queryId());
+            service.touch(status.queryId());
+        }
         return HttpReply.ofStatus(HttpStatus.OK_200);
     }
 

@@ -74,12 +74,16 @@ public final class QueryQueue implements AutoCloseable {
     private final Duration timeout;
     private final Duration failoverTimeout;
     private final DeferredRequests deferredRequests;
+    private final ResolvedQueries resolvedQueries;
     private final Map<QueryId, Entry> entries = new ConcurrentHashMap<>();
 
     private final PeriodicTask dispatchTask;
     private Deadline nextCleanup = Deadline.after(CLEANUP_INTERVAL);
 
     private Deadline startDeadline = Deadline.after(Duration.ZERO);
+
+    /** Whether the current pass began before {@code startDeadline}. It then neither registers nor starts a detached query. */
+    private boolean startsDelayed;
 
     /** Null unless the store has failed the latest dispatch pass. */
     private volatile @Nullable Stopwatch storeOutage;
@@ -93,6 +97,7 @@ public final class QueryQueue implements AutoCloseable {
         maxBytes = configuration.get(GatewayConfig.QUEUE_MAX_SIZE);
         failoverTimeout = configuration.get(GatewayConfig.FAILOVER_TIMEOUT);
         deferredRequests = new DeferredRequests(configuration.get(NodeConfig.DATA_DIRECTORY), capacity);
+        resolvedQueries = new ResolvedQueries(configuration.get(NodeConfig.DATA_DIRECTORY));
         dispatchTask = new PeriodicTask("dispatch-queue", DISPATCH_INTERVAL, this::runDispatchPass).start();
     }
 
@@ -163,14 +168,16 @@ public final class QueryQueue implements AutoCloseable {
         }
         String message = "%s: the outage of %d s exceeds %s"
                 .formatted(STORE_OUTAGE_REASON, outage.toSeconds(), GatewayConfig.FAILOVER_TIMEOUT.name());
-        if (!needsClient) {
+        if (needsClient) {
+            deferCancellation(query.queryId(), null, null);
+        }
+        if (!needsClient || query.startsOnAttach()) {
             return Optional.of(createFailureReply(
                     query,
                     Failure.of(
                             GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
                             message + ". The outcome is unknown: another gateway may have started the statement")));
         }
-        deferCancellation(query.queryId(), null, null);
         return Optional.of(createFailureReply(query, Failure.of(GatewayErrorCode.GATEWAY_STORE_UNAVAILABLE, message)));
     }
 
@@ -313,6 +320,7 @@ public final class QueryQueue implements AutoCloseable {
             throw e;
         } finally {
             storeOutage = storeFailed ? requireNonNullElse(storeOutage, Stopwatch.createStarted()) : null;
+            resolvedQueries.saveIfChanged();
         }
     }
 
@@ -347,10 +355,17 @@ public final class QueryQueue implements AutoCloseable {
         waiting.forEach(resolvedElsewhere::remove);
         resolvedElsewhere.forEach(this::adoptOutcome);
         applyDeferredCancellations();
+        startsDelayed = !startDeadline.hasPassed();
+        startDetachedQueries();
         // Capacity that becomes free during this pass must not let a later query overtake an earlier one.
         Map<List<String>, String> waitReasonsByUserAndGroup = new HashMap<>();
         RuntimeException rowFailure = null;
         for (QueryId queryId : waiting) {
+            if (resolvedQueries.contains(queryId)) {
+                // This has no effect if the query was resolved after the listing.
+                failRestoredQuery(queryId);
+                continue;
+            }
             try {
                 Optional<QueuedQueryHandle> query = find(queryId);
                 if (query.isPresent()) {
@@ -363,7 +378,6 @@ public final class QueryQueue implements AutoCloseable {
                 rowFailure = e;
             }
         }
-        startDetachedQueries();
         if (nextCleanup.hasPassed()) {
             store.deleteResolvedBefore(System.currentTimeMillis() - OUTCOME_RETENTION.toMillis());
             nextCleanup = Deadline.after(CLEANUP_INTERVAL);
@@ -394,6 +408,9 @@ public final class QueryQueue implements AutoCloseable {
             List<String> groupKey = List.of(route.group(), clusterId);
             List<String> userKey = List.of(route.group(), clusterId, route.user());
             String earlierReason = waitReasons.getOrDefault(userKey, waitReasons.get(groupKey));
+            if (earlierReason == null && startsDelayed && query.detached()) {
+                earlierReason = "The gateways are applying the cancellations of an outage of their store";
+            }
             switch (earlierReason == null
                     ? dispatcher.dispatch(route, () -> claimStatement(query.queryId()))
                     : new DispatchResult.Deferred(earlierReason, false)) {
@@ -424,7 +441,7 @@ public final class QueryQueue implements AutoCloseable {
         }
         // The first pass after an outage can be long.
         storeOutage = null;
-        return store.find(queryId).map(QueuedQuery::statement);
+        return store.find(queryId).map(QueuedQuery::createClusterStatement);
     }
 
     private static void checkTimeLimit(Entry entry) {
@@ -449,12 +466,19 @@ public final class QueryQueue implements AutoCloseable {
         String clusterQueryId = reply.headers().get(ProtocolHeaders.QUERY_ID);
         QueueOutcome outcome =
                 new QueueOutcome(reply.getText(), clusterQueryId == null ? null : new QueryId(clusterQueryId));
+        boolean startRequested = query.detached() && store.isStartRequested(query.queryId());
         if (store.setOutcome(query.queryId(), outcome)) {
             LOG.info(
                     "Query {} leaves the queue as {}",
                     query.queryId(),
                     requireNonNullElse(clusterQueryId, "a refusal"));
+            resolvedQueries.addIfDetached(query);
             untrackQuery(query.queryId());
+            Optional<Cluster> cluster = findCluster(outcome);
+            if (startRequested && cluster.isPresent() && !deferredRequests.hasCancellation(query.queryId())) {
+                // The start must not depend on a further use of the store. The next pass repeats and completes it.
+                var _ = sendStart(cluster.get(), outcome);
+            }
         } else {
             // If the cancellation fails, the registration expires unpolled.
             cancelRegistration(outcome);
@@ -467,8 +491,11 @@ public final class QueryQueue implements AutoCloseable {
         Entry entry = entries.get(queryId);
         if (entry != null) {
             QuerySummary summary = entry.query().summary();
-            store.findOutcome(queryId)
-                    .map(QueueOutcome::clusterQueryId)
+            Optional<QueueOutcome> outcome = store.findOutcome(queryId);
+            if (outcome.isPresent()) {
+                resolvedQueries.addIfDetached(entry.query());
+            }
+            outcome.map(QueueOutcome::clusterQueryId)
                     .ifPresent(id -> clusters.find(id.getClusterId())
                             .ifPresent(cluster -> cluster.getLiveQueries().add(summary.withQueryId(id))));
             untrackQuery(queryId);
@@ -480,6 +507,7 @@ public final class QueryQueue implements AutoCloseable {
         if (!store.setFailure(query.summarize(null).withFailure(failure), new QueueOutcome(reply.getText(), null))) {
             return false;
         }
+        resolvedQueries.addIfDetached(query);
         untrackQuery(query.queryId());
         return true;
     }
@@ -505,7 +533,7 @@ public final class QueryQueue implements AutoCloseable {
             }
             deferredRequests.removeStart(start);
         }
-        if (!startDeadline.hasPassed()) {
+        if (startsDelayed) {
             return;
         }
         for (QueryId queryId : store.listPendingStarts()) {
@@ -543,5 +571,6 @@ public final class QueryQueue implements AutoCloseable {
     @Override
     public void close() {
         dispatchTask.close();
+        resolvedQueries.saveIfChanged();
     }
 }

@@ -109,6 +109,14 @@ public final class QueueStore {
                 queryId.value());
     }
 
+    boolean isStartRequested(QueryId queryId) {
+        return !database.query(
+                        "SELECT 1 FROM queued_query WHERE query_id = ? AND start_state = 'PENDING'",
+                        _ -> true,
+                        queryId.value())
+                .isEmpty();
+    }
+
     /** Returns the queries that have an outcome and a request to start that is not complete. */
     List<QueryId> listPendingStarts() {
         return database.query(
@@ -121,7 +129,7 @@ public final class QueueStore {
         Optional<String> identity = database.findIdentity();
         List<String> recorded = database.query(
                 "SELECT identity_text FROM store_identity WHERE identity_text IS NOT NULL", row -> row.getString(1));
-        // A repair replaces the file, and leaves the table empty.
+        // A repair replaces the file, and leaves the table empty unless the replica is a copy.
         if (identity.isEmpty() || recorded.contains(identity.get()) || !identity.equals(database.findIdentity())) {
             return;
         }

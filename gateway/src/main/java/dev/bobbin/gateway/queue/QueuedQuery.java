@@ -43,6 +43,7 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
     }
 
     QueuedQueryHandle createHandle(StatementRoute route) {
+        boolean detachedSession = SessionProperties.getValue(statement.session(), SessionProperties.DETACHED);
         return new QueuedQueryHandle(
                 queryId,
                 slug,
@@ -50,8 +51,19 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
                 route,
                 QuerySummary.ofQueued(queryId, statement.session(), statement.sql(), null),
                 SessionProperties.getMaxRunTime(statement.session()),
-                SessionProperties.getValue(statement.session(), SessionProperties.DETACHED)
+                detachedSession
                         && statement.headers().stream()
-                                .noneMatch(header -> header.name().equals(ProtocolHeaders.SUBMIT_ONLY)));
+                                .noneMatch(header -> header.name().equals(ProtocolHeaders.SUBMIT_ONLY)),
+                detachedSession);
+    }
+
+    /** A restored store can dispatch a detached statement again, so its ID is its default idempotency key. */
+    ClientStatement createClusterStatement() {
+        return SessionProperties.getValue(statement.session(), SessionProperties.DETACHED)
+                        && SessionProperties.getValue(statement.session(), SessionProperties.IDEMPOTENCY_KEY)
+                                .isEmpty()
+                ? statement.withHeader(
+                        ProtocolHeaders.SESSION, SessionProperties.IDEMPOTENCY_KEY.name() + "=" + queryId)
+                : statement;
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a {@link QueuedQuery} that a gateway keeps in its heap. The text and the headers stay in the store.
  *
  * @param detached whether the query must start without its client, once that has polled it; {@code submit_query} needs its client
+ * @param startsOnAttach whether its session is detached, as for {@code submit_query} too, so that {@code attach_query} can start it
  */
 public record QueuedQueryHandle(
         QueryId queryId,
@@ -22,7 +23,8 @@ public record QueuedQueryHandle(
         StatementRoute route,
         QuerySummary summary,
         Duration maxRunTime,
-        boolean detached) {
+        boolean detached,
+        boolean startsOnAttach) {
     public String getUser() {
         return route.user();
     }

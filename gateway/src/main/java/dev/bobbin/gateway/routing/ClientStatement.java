@@ -61,10 +61,14 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
                 submittedSql,
                 baseUri,
                 createFields().add(ProtocolHeaders.SESSION, SessionProperties.DETACHED.name() + "=true"));
-        List<Header> allHeaders = Stream.concat(
-                        detached.headers().stream(), Stream.of(new Header(ProtocolHeaders.SUBMIT_ONLY, "true")))
+        return detached.withHeader(ProtocolHeaders.SUBMIT_ONLY, "true");
+    }
+
+    /** Adds a header for the cluster. {@link #session} does not change. */
+    public ClientStatement withHeader(String name, String value) {
+        List<Header> allHeaders = Stream.concat(headers.stream(), Stream.of(new Header(name, value)))
                 .toList();
-        return new ClientStatement(submittedSql, baseUri, allHeaders, detached.session());
+        return new ClientStatement(sql, baseUri, allHeaders, session);
     }
 
     @Nullable

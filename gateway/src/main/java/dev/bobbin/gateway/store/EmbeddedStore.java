@@ -16,6 +16,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -122,16 +123,21 @@ public final class EmbeddedStore {
     static Optional<String> findCreationTime(Path file) {
         try {
             BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-            if (attributes.creationTime().equals(attributes.lastModifiedTime())) {
-                Files.setLastModifiedTime(file, FileTime.fromMillis(System.currentTimeMillis()));
-                attributes = Files.readAttributes(file, BasicFileAttributes.class);
-            }
-            return attributes.creationTime().equals(attributes.lastModifiedTime())
-                    ? Optional.empty()
-                    : Optional.of(attributes.creationTime().toString());
+            return !attributes.creationTime().equals(attributes.lastModifiedTime())
+                            || hasCreationTimes(file.resolveSibling("creation-time.probe"))
+                    ? Optional.of(attributes.creationTime().toString())
+                    : Optional.empty();
         } catch (IOException e) {
             throw new StoreUnavailableException(e);
         }
+    }
+
+    /** Setting a file's time opens and closes it, which releases SQLite's locks. So {@code probeFile} must not be a database. */
+    private static boolean hasCreationTimes(Path probeFile) throws IOException {
+        FileTime pastTime = FileTime.from(Instant.EPOCH.plusSeconds(1));
+        Files.setLastModifiedTime(Files.write(probeFile, new byte[0]), pastTime);
+        BasicFileAttributes attributes = Files.readAttributes(probeFile, BasicFileAttributes.class);
+        return !attributes.creationTime().equals(attributes.lastModifiedTime());
     }
 
     static Path parseUrl(String url) {

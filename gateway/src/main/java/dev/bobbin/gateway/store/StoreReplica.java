@@ -33,6 +33,9 @@ final class StoreReplica {
             "pending_start",
             "gateway_registration");
 
+    /** Has the creation time of the replica's own file, which a copy does not inherit. */
+    private static final String IDENTITY_TABLE = "replica_identity";
+
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
     private static final List<String> TABLES =
             Stream.concat(DATA_TABLES.stream(), Stream.of(COUNTER_TABLE)).toList();
@@ -60,6 +63,9 @@ final class StoreReplica {
                         .formatted(table, String.join(", ", listColumns(statement, table))));
                 statement.execute("INSERT INTO replica_%1$s SELECT rowid, * FROM %1$s".formatted(table));
             }
+            statement.execute("DROP TABLE IF EXISTS replica." + IDENTITY_TABLE);
+            statement.execute("CREATE TABLE replica.%s AS SELECT '%s' AS identity_text"
+                    .formatted(IDENTITY_TABLE, getIdentity(storeFile)));
             statement.execute("COMMIT");
         }
     }
@@ -120,8 +126,17 @@ final class StoreReplica {
                 statement.execute("INSERT INTO %1$s (%2$s) SELECT %2$s FROM replica_%1$s"
                         .formatted(table, String.join(", ", columns)));
             }
+            if (!listColumns(statement, IDENTITY_TABLE).isEmpty()
+                    && !queryStrings(statement, "SELECT identity_text FROM " + IDENTITY_TABLE)
+                            .contains(getIdentity(storeFile))) {
+                statement.execute("INSERT INTO store_identity VALUES ('restored')");
+            }
             statement.execute("DETACH replica");
         }
+    }
+
+    private static String getIdentity(Path storeFile) {
+        return EmbeddedStore.findCreationTime(getFile(storeFile)).orElse("");
     }
 
     private static void createCounterIfAbsent(Statement statement) throws SQLException {

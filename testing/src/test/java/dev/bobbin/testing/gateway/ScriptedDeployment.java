@@ -7,6 +7,7 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.net.LoopbackPorts;
 import dev.bobbin.gateway.GatewayNode;
 import dev.bobbin.http.Json;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Scripted clusters and in-process gateways that share their configuration. */
@@ -70,6 +73,36 @@ final class ScriptedDeployment implements AutoCloseable {
 
     void stopGateway(String name) {
         gateways.remove(name).close();
+    }
+
+    /**
+     * Takes a snapshot of the directories, runs {@code action} on the restarted gateway, stops it, and restores the snapshot. Files
+     * are overwritten, so they keep their creation times.
+     */
+    void rollBackAfter(String gatewayName, List<String> directoryNames, Consumer<RawClient> action) throws IOException {
+        stopGateway(gatewayName);
+        Map<Path, byte[]> snapshot = new HashMap<>();
+        for (Path file : listFiles(directoryNames)) {
+            snapshot.put(file, Files.readAllBytes(file));
+        }
+        action.accept(startReadyGateway(gatewayName));
+        stopGateway(gatewayName);
+        for (Path file : listFiles(directoryNames)) {
+            if (snapshot.containsKey(file)) {
+                Files.write(file, snapshot.get(file));
+            } else {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private List<Path> listFiles(List<String> directoryNames) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            return files.filter(Files::isRegularFile)
+                    .filter(file ->
+                            directoryNames.stream().map(directory::resolve).anyMatch(file::startsWith))
+                    .toList();
+        }
     }
 
     ScriptedQuery getQuery(JsonNode response) {

@@ -8,6 +8,7 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,14 +17,18 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Failures of a store that several gateways share. */
@@ -127,6 +132,101 @@ class StoreFailureTest {
         assertThat(restored.finish(queued).at("/error/errorName").asString("no error"))
                 .isEqualTo("COMMIT_OUTCOME_UNKNOWN");
         assertThat(deployment.clusters.getFirst().queries).isEmpty();
+    }
+
+    @Test
+    void aStoreThatIsRolledBackInPlaceDoesNotStartACanceledQuery() throws IOException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        deployment.rollBackAfter(
+                "first",
+                List.of("store"),
+                restarted -> assertThat(restarted.getStatus("DELETE", getNextPath(queued)))
+                        .isEqualTo(204));
+
+        RawClient restored = deployment.startReadyGateway("first");
+        restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        assertThat(restored.finish(queued).at("/error/errorName").asString("no error"))
+                .isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+        assertThat(deployment.clusters.getFirst().queries).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "own"})
+    void aDetachedQueryThatASnapshotRepeatsHasOneIdempotencyKey(String clientKey) throws IOException {
+        RawClient client = deployment.startReadyGateway("first");
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        JsonNode queued = client.poll(client.withHeader("X-Trino-Session", "detached=true,idempotency_key=" + clientKey)
+                .post("pages 1"));
+        Consumer<RawClient> runQuery = restarted -> {
+            restarted.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+            restarted.finish(queued);
+        };
+        deployment.rollBackAfter("first", List.of("store", "first"), runQuery);
+        runQuery.accept(deployment.startReadyGateway("first"));
+
+        String expectedKey = clientKey.isEmpty() ? RawClient.getId(queued) : clientKey;
+        assertThat(deployment.clusters.getFirst().queries.values())
+                .extracting(query -> query.session.properties().get("idempotency_key"))
+                .containsExactly(expectedKey, expectedKey);
+    }
+
+    @Test
+    void aSubmissionThatAnAttachmentCanStartHasAnUnknownOutcome() throws SQLException {
+        deployment.properties.put("gateway.failover-timeout", "1ms");
+        RawClient client = deployment.startReadyGateway("first");
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        JsonNode queued = client.post("CALL system.runtime.submit_query('pages 1')");
+        startQueueOutage();
+
+        assertThat(getErrorName(client.finish(queued))).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+    }
+
+    @Test
+    @ExpectedFailure("older-store-repeats-detached-write")
+    void aSnapshotOfTheStoreAndOfEveryGatewayDoesNotStartACanceledQuery() throws IOException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        deployment.rollBackAfter(
+                "first", List.of("store", "first"), restarted -> restarted.getStatus("DELETE", getNextPath(queued)));
+
+        RawClient restored = deployment.startReadyGateway("first");
+        restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        assertThat(restored.finish(queued).has("error")).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("failed-detached-write-commits")
+    void aCancellationDuringAnOutageTakesEffectWhileItsGatewayStaysDown() throws SQLException {
+        JsonNode queued = cancelDuringQueueOutage(deployment.startReadyGateway("first"));
+        deployment.stopGateway("first");
+        endQueueOutage();
+        RawClient client = deployment.startReadyGateway("second");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        assertThat(client.finish(queued).at("/error/errorName").asString("no error"))
+                .isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void detachedQueriesKeepTheirOrderAfterAnOutage() throws SQLException {
+        RawClient client = deployment.startReadyGateway("first");
+        client.sendForJson("PUT", "/api/v1/routing-rules", "{\"userLimits\": [{\"maxLiveQueries\": 1}]}");
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        RawClient detached = client.withHeader("X-Trino-Session", "detached=true");
+        JsonNode first = client.poll(detached.post("wait"));
+        client.poll(detached.post("pages 1"));
+        startQueueOutage();
+        Await.until(() -> client.poll(first).toString().contains("store is unavailable"));
+        endQueueOutage();
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        // A registration that has not started within 5 s stops counting toward the limit.
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        Await.until(() -> !cluster.queries.isEmpty());
+        assertThat(Polling.waitUntil(Duration.ofSeconds(5), () -> cluster.countStarted() == 1))
+                .isTrue();
+        assertThat(cluster.queries.values()).containsExactly(deployment.getQuery(client.poll(first)));
     }
 
     @Test

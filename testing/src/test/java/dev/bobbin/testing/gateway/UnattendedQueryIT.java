@@ -205,6 +205,15 @@ class UnattendedQueryIT {
     }
 
     @Test
+    void onlyItsSubmitterStartsAnOrdinaryQuery() throws SQLException {
+        String queryId = getId(client.post("CREATE SCHEMA iceberg.unstarted"));
+        JsonNode last = client.finish(client.post("CALL system.runtime.attach_query('%s')".formatted(queryId)));
+
+        assertThat(last.has("error")).isTrue();
+        assertThat(cluster.query("SHOW SCHEMAS FROM iceberg")).doesNotContain(List.of("unstarted"));
+    }
+
+    @Test
     void submissionReportsASyntaxError() {
         assertThatThrownBy(() -> callProcedure("attach_query", submitQuery("SELECT FROM")))
                 .hasMessageContaining("line 1:8");
