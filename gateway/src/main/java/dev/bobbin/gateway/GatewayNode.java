@@ -64,7 +64,8 @@ public final class GatewayNode implements AutoCloseable {
                 configuration.get(GatewayConfig.DRAIN_TIMEOUT),
                 TlsContexts.createServerContext(
                                 configuration, GatewayConfig.TLS_KEY_STORE, GatewayConfig.TLS_KEY_STORE_PASSWORD)
-                        .orElse(null));
+                        .orElse(null),
+                Runtime.getRuntime().maxMemory() / 8);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         InternalHttpClient client = new InternalHttpClient(configuration);
         components.register(client::close);

@@ -31,9 +31,14 @@ public final class HttpServer implements AutoCloseable {
     /**
      * @param inheritSocket whether to accept on the listening socket that is this process's standard input
      * @param drainTimeout how long {@link #close} lets open requests finish
+     * @param headerBudgetBytes the limit of the {@link HeaderBudget}
      */
-    public record Options(boolean inheritSocket, Duration drainTimeout, SslContextFactory.@Nullable Server tls) {
+    public record Options(boolean inheritSocket, Duration drainTimeout, SslContextFactory.@Nullable Server tls, long headerBudgetBytes) {
         public static final Options DEFAULT = new Options(false, Duration.ZERO, null);
+
+        public Options(boolean inheritSocket, Duration drainTimeout, SslContextFactory.@Nullable Server tls) {
+            this(inheritSocket, drainTimeout, tls, Long.MAX_VALUE);
+        }
     }
 
     private final Server server;
@@ -81,7 +86,7 @@ public final class HttpServer implements AutoCloseable {
             http.addCustomizer(new SecureRequestCustomizer(false));
         }
         ServerConnector connector = new ServerConnector(
-                server, 1, -1, AbstractConnectionFactory.getFactories(options.tls(), new HttpConnectionFactory(http)));
+                server, 1, -1, AbstractConnectionFactory.getFactories(options.tls(), new HeaderBudget(http, options.headerBudgetBytes())));
         connector.setHost(configuration.get(NodeConfig.BIND_ADDRESS));
         connector.setPort(configuration.get(NodeConfig.HTTP_PORT));
         connector.setInheritChannel(options.inheritSocket());

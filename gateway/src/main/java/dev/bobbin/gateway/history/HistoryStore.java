@@ -21,15 +21,19 @@ public final class HistoryStore {
             StoredJson.createRowMapper("query_history", QuerySummary.class);
 
     private static final String INSERT =
-            "INSERT INTO query_history VALUES (?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING";
+            "INSERT INTO query_history VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING";
     private static final String UNKNOWN_OUTCOME_PATTERN =
             createErrorPattern(GatewayErrorCode.QUERY_OUTCOME_UNKNOWN.name());
     private static final String CANCELED_PATTERN = createErrorPattern(StandardErrorCode.USER_CANCELED.name());
 
     private final Database database;
 
+    /** The last condition of each query. It omits a damaged row, which has no replica. */
+    private final String checksumCondition;
+
     public HistoryStore(Database database) {
         this.database = database;
+        checksumCondition = " AND " + database.formatChecksumCondition("summary_json", "summary_checksum");
     }
 
     /** No text of a user matches the pattern, because JSON escapes the quotes inside a string. */
@@ -38,11 +42,11 @@ public final class HistoryStore {
     }
 
     /** Returns the statement that adds the query unless it has a row. */
-    public static Database.Update createInsert(QuerySummary query) {
-        return new Database.Update(INSERT, Arrays.asList(createRow(query, StoredJson.encode(query))));
+    public static Database.Update createInsert(Database database, QuerySummary query) {
+        return new Database.Update(INSERT, Arrays.asList(createRow(database, query, StoredJson.encode(query))));
     }
 
-    private static @Nullable Object[] createRow(QuerySummary query, String json) {
+    private static @Nullable Object[] createRow(Database database, QuerySummary query, String json) {
         return new @Nullable Object[] {
             query.queryId().value(),
             query.queryId().getClusterId(),
@@ -51,7 +55,8 @@ public final class HistoryStore {
             query.createdEpochMillis(),
             query.state(),
             findEndMillis(query),
-            json
+            json,
+            database.computeChecksum(json)
         };
     }
 
@@ -65,24 +70,25 @@ public final class HistoryStore {
         for (QuerySummary query : queries) {
             String id = query.queryId().value();
             String json = StoredJson.encode(query);
-            inserts.add(createRow(query, json));
+            inserts.add(createRow(database, query, json));
             updates.add(new @Nullable Object[] {
                 query.createdEpochMillis(),
                 query.state(),
                 findEndMillis(query),
                 json,
+                database.computeChecksum(json),
                 id,
                 Finality.of(query) == Finality.ENDED ? UNKNOWN_OUTCOME_PATTERN : ""
             });
         }
         database.updateAll(INSERT, inserts);
         database.updateAll(
-                "UPDATE query_history SET created_millis = ?, state = ?, ended_millis = ?, summary_json = ? WHERE query_id = ? AND (ended_millis IS NULL OR summary_json LIKE ?)",
+                "UPDATE query_history SET created_millis = ?, state = ?, ended_millis = ?, summary_json = ?, summary_checksum = ? WHERE query_id = ? AND (ended_millis IS NULL OR summary_json LIKE ?)",
                 updates);
     }
 
     public Optional<QuerySummary> find(QueryId queryId) {
-        return database.query(SELECT + "query_id = ?", SUMMARY_MAPPER, queryId.value()).stream()
+        return database.query(SELECT + "query_id = ?" + checksumCondition, SUMMARY_MAPPER, queryId.value()).stream()
                 .findFirst();
     }
 
@@ -112,7 +118,7 @@ public final class HistoryStore {
             String pattern = "%" + filter.text().replaceAll("[!%_]", "!$0") + "%";
             parameters.addAll(List.of(pattern, pattern));
         }
-        sql.append(" ORDER BY created_millis DESC, ")
+        sql.append(checksumCondition).append(" ORDER BY created_millis DESC, ")
                 .append(orderedId)
                 .append(" DESC LIMIT ")
                 .append(filter.limit());
@@ -121,7 +127,7 @@ public final class HistoryStore {
 
     public List<QuerySummary> listUnended(long createdBeforeEpochMillis) {
         return database.query(
-                SELECT + "ended_millis IS NULL AND created_millis < ?", SUMMARY_MAPPER, createdBeforeEpochMillis);
+                SELECT + "ended_millis IS NULL AND created_millis < ?" + checksumCondition, SUMMARY_MAPPER, createdBeforeEpochMillis);
     }
 
     public void deleteEndedBefore(long epochMillis) {

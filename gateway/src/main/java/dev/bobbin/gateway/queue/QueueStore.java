@@ -93,7 +93,7 @@ public final class QueueStore {
     /** Like {@link #setOutcome}, and atomically adds {@code summary} to the history, since no cluster lists the query. */
     boolean setFailure(QuerySummary summary, QueueOutcome outcome) {
         return database.updateWithDependent(
-                createOutcomeUpdate(summary.queryId(), outcome), HistoryStore.createInsert(summary));
+                createOutcomeUpdate(summary.queryId(), outcome), HistoryStore.createInsert(database, summary));
     }
 
     private static Database.Update createOutcomeUpdate(QueryId queryId, QueueOutcome outcome) {

@@ -1,5 +1,8 @@
 package dev.bobbin.gateway.store;
 
+import org.sqlite.SQLiteException;
+import org.sqlite.SQLiteErrorCode;
+import dev.bobbin.gateway.util.Deadline;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.HikariPoolMXBean;
@@ -34,6 +37,8 @@ public final class Database implements AutoCloseable {
     private static final long CONNECTION_TIMEOUT_MILLIS = 2000;
     private static final int SOCKET_TIMEOUT_SECONDS = 10;
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
+    private static final Duration REPAIR_START_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration REPAIR_POLL_INTERVAL = Duration.ofMillis(10);
 
     /** Maps the current row of a result. */
     @FunctionalInterface
@@ -131,17 +136,33 @@ public final class Database implements AutoCloseable {
         return url.startsWith(EmbeddedStore.URL_PREFIX);
     }
 
+    /** Returns null for PostgreSQL, where a gateway of an earlier release may change {@code text} without its checksum. */
+    public @Nullable Long computeChecksum(String text) {
+        return isEmbedded(url) ? RowChecksum.computeChecksum(text) : null;
+    }
+
+    /** Returns the SQL condition that {@code checksumColumn} is null or the {@link #computeChecksum} of {@code textColumn}. */
+    public String formatChecksumCondition(String textColumn, String checksumColumn) {
+        return isEmbedded(url) ? "coalesce(row_checksum(%s) = %s, TRUE)".formatted(textColumn, checksumColumn) : "TRUE";
+    }
+
     public <T> List<T> query(String sql, RowMapper<T> mapper, @Nullable Object... parameters) {
-        return executeStatement(sql, false, statement -> {
-            bindParameters(statement, parameters);
-            List<T> values = new ArrayList<>();
-            try (ResultSet rows = statement.executeQuery()) {
-                while (rows.next()) {
-                    values.add(mapper.map(rows));
-                }
+        if (!isEmbedded(url) || !VerifiedRead.readsReplicatedTable(sql)) {
+            return executeStatement(sql, statement -> mapRows(statement, mapper, parameters));
+        }
+        return executeStatement(sql, statement -> VerifiedRead.readRows(statement, sql, mapper, parameters, false))
+                .orElseGet(() -> executeWrite(sql, statement -> VerifiedRead.readRows(statement, sql, mapper, parameters, true)
+                        .orElseThrow(() -> new SQLiteException(StoreReplica.MISMATCH_MESSAGE, SQLiteErrorCode.SQLITE_CORRUPT))));
+    }
+
+    static <T> List<T> mapRows(PreparedStatement statement, RowMapper<T> mapper, @Nullable Object[] parameters) throws SQLException {
+        List<T> values = new ArrayList<>();
+        try (ResultSet rows = bindParameters(statement, parameters).executeQuery()) {
+            while (rows.next()) {
+                values.add(mapper.map(rows));
             }
-            return values;
-        });
+        }
+        return values;
     }
 
     /** Returns the number of changed rows. The change is on disk when this returns. */
@@ -200,13 +221,13 @@ public final class Database implements AutoCloseable {
                     "Earlier writes have not finished within %d s".formatted(LOCK_TIMEOUT.toSeconds())));
         }
         try {
-            return executeStatement(sql, isEmbedded(url), action);
+            return executeStatement(sql, action);
         } finally {
             writePermits.release();
         }
     }
 
-    private static PreparedStatement bindParameters(PreparedStatement statement, @Nullable Object[] parameters)
+    static PreparedStatement bindParameters(PreparedStatement statement, @Nullable Object[] parameters)
             throws SQLException {
         for (int index = 0; index < parameters.length; index++) {
             // PostgreSQL rejects U+0000 in text.
@@ -217,7 +238,29 @@ public final class Database implements AutoCloseable {
         return statement;
     }
 
-    private <T> T executeStatement(String sql, boolean replicated, StatementAction<T> action) {
+    /** A statement that finds damage is repeated once after the repair. */
+    private <T> T executeStatement(String sql, StatementAction<T> action) {
+        HikariDataSource initialPool = pool;
+        try {
+            return attemptStatement(sql, action);
+        } catch (StoreUnavailableException e) {
+            if (monitor == null || !StoreRepair.isCorruption(e) || !awaitRepair(initialPool)) {
+                throw e;
+            }
+            return attemptStatement(sql, action);
+        }
+    }
+
+    /** Returns whether a repair has begun, which closes {@code initialPool}. */
+    private static boolean awaitRepair(HikariDataSource initialPool) {
+        Deadline deadline = Deadline.after(REPAIR_START_TIMEOUT);
+        while (!initialPool.isClosed() && !deadline.hasPassed()) {
+            Uninterruptibles.sleepUninterruptibly(REPAIR_POLL_INTERVAL);
+        }
+        return initialPool.isClosed();
+    }
+
+    private <T> T attemptStatement(String sql, StatementAction<T> action) {
         // Unlike the form without a timeout, this does not overtake a waiting repair.
         if (!Uninterruptibles.tryLockUninterruptibly(poolLock.readLock(), LOCK_TIMEOUT)) {
             throw new StoreUnavailableException(new SQLException("It is being repaired"));
@@ -229,10 +272,7 @@ public final class Database implements AutoCloseable {
             }
             migrateOnce();
             try (Connection connection = pool.getConnection()) {
-                try (PreparedStatement statement =
-                        replicated ? prepareReplicatedWrite(connection, sql) : connection.prepareStatement(sql)) {
-                    return action.apply(statement);
-                }
+                return executeOnConnection(connection, sql, action);
             }
         } catch (SQLException | FlywayException e) {
             if (storeMonitor != null && StoreRepair.isCorruption(e)) {
@@ -244,13 +284,19 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private PreparedStatement prepareReplicatedWrite(Connection connection, String sql) throws SQLException {
+    private <T> T executeOnConnection(Connection connection, String sql, StatementAction<T> action) throws SQLException {
         try {
-            StoreReplica.installTriggers(connection);
-            return connection.prepareStatement(sql);
+            if (isEmbedded(url)) {
+                StoreReplica.installTriggers(connection);
+            }
+            try (PreparedStatement statement = connection.prepareStatement(sql)) {
+                return action.apply(statement);
+            }
         } catch (SQLException e) {
-            // The connection may have only some of the triggers, or those of another schema.
-            pool.evictConnection(connection);
+            if (isEmbedded(url) && !connection.isClosed()) {
+                // It may have an open transaction, only some of the triggers, or those of another schema.
+                pool.evictConnection(connection);
+            }
             throw e;
         }
     }

@@ -1,5 +1,8 @@
 package dev.bobbin.gateway.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.jspecify.annotations.Nullable;
+import org.sqlite.core.Codes;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.sql.Connection;
@@ -37,15 +40,25 @@ final class RowChecksum extends Function {
         return String.join(" + ", sums);
     }
 
+    /** Returns the value of {@code row_checksum(text)}. */
+    static long computeChecksum(String text) {
+        Hasher hasher = Hashing.crc32c().newHasher();
+        addValue(hasher, Codes.SQLITE_TEXT, text.getBytes(UTF_8));
+        return hasher.hash().padToLong();
+    }
+
+    private static void addValue(Hasher hasher, int type, byte @Nullable [] value) {
+        hasher.putInt(type);
+        if (value != null) {
+            hasher.putInt(value.length).putBytes(value);
+        }
+    }
+
     @Override
     protected void xFunc() throws SQLException {
         Hasher hasher = Hashing.crc32c().newHasher();
         for (int index = 0; index < args(); index++) {
-            hasher.putInt(value_type(index));
-            byte[] value = value_blob(index);
-            if (value != null) {
-                hasher.putInt(value.length).putBytes(value);
-            }
+            addValue(hasher, value_type(index), value_blob(index));
         }
         result(hasher.hash().padToLong());
     }

@@ -19,7 +19,7 @@ final class StoreMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(StoreMonitor.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
     private static final Duration MIN_VERIFICATION_INTERVAL = Duration.ofSeconds(5);
-    private static final Duration MIN_REPAIR_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration MIN_REPAIR_INTERVAL = Duration.ofSeconds(5);
 
     /** Limits the verification of a large queue to 2% of one core. */
     private static final int VERIFICATION_PAUSE_FACTOR = 50;
@@ -75,8 +75,9 @@ final class StoreMonitor {
         }
         Exception corruption = reportedCorruption.getAndSet(null);
         if (corruption != null && nextRepair.hasPassed()) {
+            Stopwatch stopwatch = Stopwatch.createStarted();
             closedPoolExecutor.accept(() -> repairStore(corruption, true));
-            nextRepair = Deadline.after(MIN_REPAIR_INTERVAL);
+            nextRepair = Deadline.after(MIN_REPAIR_INTERVAL.plus(stopwatch.elapsed()));
         } else if (sharedLock != null && sharedLock.isRepairRequested()) {
             closedPoolExecutor.accept(() -> repairStore(new SQLException("Another gateway has found damage"), false));
         }

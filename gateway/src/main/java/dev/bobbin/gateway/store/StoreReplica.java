@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * A second SQLite file with the rows of the embedded store that clients and operators have had acknowledged. Temporary triggers
- * write it in the statement that changes the store, and only {@link StoreRepair} reads it.
+ * write it in the statement that changes the store, and {@link StoreRepair} and {@link VerifiedRead} read it.
  */
 final class StoreReplica {
     static final String FILE_NAME = "store-replica.sqlite";
@@ -63,6 +63,10 @@ final class StoreReplica {
                         .formatted(table, String.join(", ", listColumns(statement, table))));
                 statement.execute("INSERT INTO replica_%1$s SELECT rowid, * FROM %1$s".formatted(table));
             }
+            for (String column : List.of("query_id", "outcome_millis")) {
+                statement.execute("CREATE INDEX replica.replica_%1$s ON replica_queued_query (%1$s)".formatted(column));
+            }
+            statement.execute("CREATE INDEX replica.replica_start ON replica_queued_query (outcome_millis) WHERE start_state = 'PENDING'");
             statement.execute("DROP TABLE IF EXISTS replica." + IDENTITY_TABLE);
             statement.execute("CREATE TABLE replica.%s AS SELECT '%s' AS identity_text"
                     .formatted(IDENTITY_TABLE, getIdentity(storeFile)));
@@ -75,11 +79,15 @@ final class StoreReplica {
         try (Statement statement = connection.createStatement()) {
             List<String> files = queryStrings(statement, "SELECT file FROM pragma_database_list WHERE name <> 'temp'");
             Path storeFile = Path.of(files.getFirst());
-            if (files.size() > 1 || Files.notExists(getFile(storeFile))) {
+            if (files.size() > 1) {
+                return;
+            }
+            if (Files.notExists(getFile(storeFile))) {
+                RowChecksum.registerFunction(connection);
                 return;
             }
             attachReplica(connection, storeFile);
-            if (listColumns(statement, TABLE_PREFIX + COUNTER_TABLE).isEmpty()) {
+            if (!isAttached(statement)) {
                 // The first synchronization has failed.
                 return;
             }
@@ -103,6 +111,11 @@ final class StoreReplica {
                 statement.execute(formatTrigger(table, "DELETE", verifyRow + deleteRow, "-" + oldChecksum));
             }
         }
+    }
+
+    /** Returns whether the connection has a replica that has been synchronized. */
+    static boolean isAttached(Statement statement) throws SQLException {
+        return !listColumns(statement, TABLE_PREFIX + COUNTER_TABLE).isEmpty();
     }
 
     private static String formatTrigger(String table, String operation, String replicaWrite, String checksumChange) {

@@ -58,7 +58,7 @@ class StoreRepairTest {
             database.update("UPDATE queued_query SET outcome_millis = 1 WHERE query_id = 'dispatched'");
             database.update("INSERT INTO pending_cancellation VALUES ('canceled', '/page', '')");
             database.updateAll(
-                    "INSERT INTO query_history VALUES (?, 'c1', 'alice', '', 0, 'FINISHED', 0, ?)",
+                    "INSERT INTO query_history VALUES (?, 'c1', 'alice', '', 0, 'FINISHED', 0, ?, NULL)",
                     IntStream.range(0, HISTORY_ROW_COUNT)
                             .mapToObj(index -> new Object[] {
                                 "q" + index, "summary%03d".formatted(index).repeat(100)
@@ -99,7 +99,7 @@ class StoreRepairTest {
 
     @Test
     @Timeout(120)
-    void repairsAPageWhileRunningAndKeepsTheRestOfTheHistory() throws IOException, InterruptedException {
+    void repairsAPageWhileRunningAndKeepsTheRestOfTheHistory() throws IOException {
         Path file = directory.resolve(EmbeddedStore.FILE_NAME);
         byte[] content = Files.readAllBytes(file);
         int pageOffset = Bytes.indexOf(content, "summary150".getBytes(UTF_8)) / PAGE_BYTES * PAGE_BYTES;
@@ -107,11 +107,6 @@ class StoreRepairTest {
         Files.write(file, content);
 
         try (Database database = openDatabase()) {
-            assertThatThrownBy(() -> queryStrings(database, READ_HISTORY))
-                    .isInstanceOf(StoreUnavailableException.class);
-            while (!isHistoryReadable(database)) {
-                Thread.sleep(10);
-            }
             assertHasAcknowledgedRows(database);
             assertThat(queryStrings(database, READ_HISTORY))
                     .hasSizeBetween(HISTORY_ROW_COUNT - 5, HISTORY_ROW_COUNT - 1);
@@ -119,11 +114,23 @@ class StoreRepairTest {
         assertThat(directory).isDirectoryContaining("glob:**/store.sqlite.corrupt-*");
     }
 
-    private static boolean isHistoryReadable(Database database) {
-        try {
-            return !queryStrings(database, READ_HISTORY).isEmpty();
-        } catch (StoreUnavailableException e) {
-            return false;
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "store.sqlite | UPDATE cluster_definition SET definition_json = 'damaged'",
+                "store.sqlite | DELETE FROM pending_cancellation",
+                "store-replica.sqlite | UPDATE replica_routing_rules SET rules_json = 'damaged'"
+            })
+    void damageUnderARunningGatewayIsNeitherServedNorReported(String fileName, String damageSql) throws SQLException {
+        try (Database database = openDatabase()) {
+            assertHasAcknowledgedRows(database);
+            try (Connection connection = DriverManager.getConnection(EmbeddedStore.formatUrl(directory.resolve(fileName)));
+                    Statement statement = connection.createStatement()) {
+                statement.execute(damageSql);
+            }
+            assertThat(database.update("UPDATE routing_rules SET rules_json = 'rules'")).isEqualTo(1);
+            assertHasAcknowledgedRows(database);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.bobbin.testing.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Unread result pages against a gateway process with a small heap. */
+/** Unread result pages and large request headers against a gateway process with a small heap. */
 class GatewayPageMemoryIT {
     private static final int STALLED_CLIENT_COUNT = 24;
     private static final int RESPONSE_TIMEOUT_MILLIS = 60_000;
@@ -39,6 +40,36 @@ class GatewayPageMemoryIT {
     /** The pages of about 14 MB together take more than twice the gateway's heap. */
     @Test
     void clientsThatDoNotReadLargePagesStopNoGateway() throws IOException {
+        RawClient client = startGateway();
+        String pagePath = RawClient.getNextPath(client.post("pages 1 1000000"));
+
+        for (int index = 0; index < STALLED_CLIENT_COUNT; index++) {
+            assertThatCode(() -> requestWithoutReading(client.server().getPort(), pagePath))
+                    .as("the request of client %d", index)
+                    .doesNotThrowAnyException();
+        }
+        assertThatCode(() -> client.withUser("bob").post("pages 1")).doesNotThrowAnyException();
+    }
+
+    /** The requests are incomplete, complete, or have many short headers. */
+    @Test
+    void connectionsWithLargeHeadersStopNoGateway() throws IOException {
+        RawClient client = startGateway();
+        String longHeader = "X-Padding: " + "x".repeat(1_000_000);
+        for (String headers : List.of(longHeader, longHeader + "\r\n\r\n", "a:b\r\n".repeat(20_000))) {
+            byte[] request = ("GET /v1/info HTTP/1.1\r\nHost: 127.0.0.1\r\n" + headers).getBytes(UTF_8);
+            for (int index = 0; index < 200; index++) {
+                Socket socket = resources.register(new Socket(InetAddress.getLoopbackAddress(), client.server().getPort()));
+                // The gateway may close the connection.
+                var _ = catchThrowable(() -> socket.getOutputStream().write(request));
+            }
+        }
+        RawClient largeClient = client.withHeader("X-Padding", "x".repeat(900_000));
+        Await.until(() -> catchThrowable(() -> largeClient.getJson("/v1/info")) == null);
+        assertThat(client.post("pages 1").has("error")).isFalse();
+    }
+
+    private RawClient startGateway() throws IOException {
         ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of("gateway.hold-time", "20s"));
         resources.register(deployment::close);
         int port = LoopbackPorts.allocatePort();
@@ -63,14 +94,7 @@ class GatewayPageMemoryIT {
         RawClient client = new RawClient(URI.create("http://127.0.0.1:" + port));
         Await.until(
                 () -> catchThrowable(() -> client.getJson("/api/v1/clusters/c1").required("leader")) == null);
-        String pagePath = RawClient.getNextPath(client.post("pages 1 1000000"));
-
-        for (int index = 0; index < STALLED_CLIENT_COUNT; index++) {
-            assertThatCode(() -> requestWithoutReading(port, pagePath))
-                    .as("the request of client %d", index)
-                    .doesNotThrowAnyException();
-        }
-        assertThatCode(() -> client.withUser("bob").post("pages 1")).doesNotThrowAnyException();
+        return client;
     }
 
     /** Returns when the response has begun, and leaves its body unread. */

@@ -26,6 +26,9 @@ ALTER TABLE queued_query ADD COLUMN user_name TEXT;
 ALTER TABLE queued_query ADD COLUMN size_bytes INTEGER;
 CREATE INDEX queued_query_size ON queued_query (outcome_millis, user_name, size_bytes);
 
+-- The checksum of summary_json. Null in PostgreSQL, and in the rows of earlier releases.
+ALTER TABLE query_history ADD COLUMN summary_checksum BIGINT;
+
 -- A property of the store's file or table that a copy does not inherit, so that a restored backup is recognized.
 CREATE TABLE store_identity (
     identity_text TEXT
