@@ -1,6 +1,5 @@
 package dev.bobbin.http;
 
-import org.eclipse.jetty.util.Callback;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.internal.HttpConnection;
+import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,8 @@ final class HeaderBudget extends HttpConnectionFactory {
                 if (excessBytes <= 0) {
                     break;
                 }
-                if (!entry.getKey().equals(connection) && entry.getKey().getParser().inHeaderState()) {
+                if (!entry.getKey().equals(connection)
+                        && entry.getKey().getParser().inHeaderState()) {
                     evicted.add(entry.getKey());
                     excessBytes -= entry.getValue();
                 }
@@ -88,7 +89,8 @@ final class HeaderBudget extends HttpConnectionFactory {
         }
 
         private boolean updateCharge() {
-            long sizeBytes = (long) COPY_FACTOR * getParser().getHeaderLength() + (long) FIELD_OVERHEAD_BYTES * fieldCount;
+            long sizeBytes =
+                    (long) COPY_FACTOR * getParser().getHeaderLength() + (long) FIELD_OVERHEAD_BYTES * fieldCount;
             return sizeBytes <= UNCHARGED_BYTES || tryCharge(this, sizeBytes);
         }
 
@@ -115,7 +117,8 @@ final class HeaderBudget extends HttpConnectionFactory {
                     fieldCount++;
                     if (!updateCharge()) {
                         throw new HttpException.RuntimeException(
-                                HttpStatus.SERVICE_UNAVAILABLE_503, "The headers of the open requests exceed " + maxBytes + " bytes of memory");
+                                HttpStatus.SERVICE_UNAVAILABLE_503,
+                                "The headers of the open requests exceed " + maxBytes + " bytes of memory");
                     }
                     super.parsedHeader(field);
                 }

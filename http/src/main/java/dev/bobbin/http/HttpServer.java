@@ -10,7 +10,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
@@ -33,7 +32,11 @@ public final class HttpServer implements AutoCloseable {
      * @param drainTimeout how long {@link #close} lets open requests finish
      * @param headerBudgetBytes the limit of the {@link HeaderBudget}
      */
-    public record Options(boolean inheritSocket, Duration drainTimeout, SslContextFactory.@Nullable Server tls, long headerBudgetBytes) {
+    public record Options(
+            boolean inheritSocket,
+            Duration drainTimeout,
+            SslContextFactory.@Nullable Server tls,
+            long headerBudgetBytes) {
         public static final Options DEFAULT = new Options(false, Duration.ZERO, null);
 
         public Options(boolean inheritSocket, Duration drainTimeout, SslContextFactory.@Nullable Server tls) {
@@ -86,7 +89,11 @@ public final class HttpServer implements AutoCloseable {
             http.addCustomizer(new SecureRequestCustomizer(false));
         }
         ServerConnector connector = new ServerConnector(
-                server, 1, -1, AbstractConnectionFactory.getFactories(options.tls(), new HeaderBudget(http, options.headerBudgetBytes())));
+                server,
+                1,
+                -1,
+                AbstractConnectionFactory.getFactories(
+                        options.tls(), new HeaderBudget(http, options.headerBudgetBytes())));
         connector.setHost(configuration.get(NodeConfig.BIND_ADDRESS));
         connector.setPort(configuration.get(NodeConfig.HTTP_PORT));
         connector.setInheritChannel(options.inheritSocket());

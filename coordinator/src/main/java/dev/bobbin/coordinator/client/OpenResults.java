@@ -5,12 +5,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.bobbin.core.id.QueryId;
 import java.time.Duration;
 
-/** The queries whose client has polled this coordinator recently and has not had its last response.  They count as live. */
+/** The queries whose client has polled this coordinator recently and has not had its last row. They count as live. */
 final class OpenResults {
     /** Clients send a heartbeat every 30 s while they consume rows. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
-    /** False once the last response is sent, so that fetching an earlier page again does not make the query live again. */
+    /** False once the last row or response is sent, so that fetching an earlier page again does not make the query live again. */
     private final Cache<QueryId, Boolean> queries =
             Caffeine.newBuilder().expireAfterWrite(IDLE_TIMEOUT).build();
 

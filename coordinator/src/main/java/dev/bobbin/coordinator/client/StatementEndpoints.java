@@ -274,6 +274,10 @@ final class StatementEndpoints {
                         Json.MAPPER.readTree(page.get()).required(0).required(0).asLong());
             }
         }
+        if (nextPageIndex == result.pageCount()) {
+            // The Python client never requests the last response of its EXECUTE IMMEDIATE probe.
+            openResults.remove(status.queryId());
+        }
         if (!last) {
             return response.continueAt(getPageUri(call, status, getReaderId(call), nextPageIndex));
         }

@@ -118,7 +118,8 @@ public final class HistoryStore {
             String pattern = "%" + filter.text().replaceAll("[!%_]", "!$0") + "%";
             parameters.addAll(List.of(pattern, pattern));
         }
-        sql.append(checksumCondition).append(" ORDER BY created_millis DESC, ")
+        sql.append(checksumCondition)
+                .append(" ORDER BY created_millis DESC, ")
                 .append(orderedId)
                 .append(" DESC LIMIT ")
                 .append(filter.limit());
@@ -127,7 +128,9 @@ public final class HistoryStore {
 
     public List<QuerySummary> listUnended(long createdBeforeEpochMillis) {
         return database.query(
-                SELECT + "ended_millis IS NULL AND created_millis < ?" + checksumCondition, SUMMARY_MAPPER, createdBeforeEpochMillis);
+                SELECT + "ended_millis IS NULL AND created_millis < ?" + checksumCondition,
+                SUMMARY_MAPPER,
+                createdBeforeEpochMillis);
     }
 
     public void deleteEndedBefore(long epochMillis) {

@@ -1,8 +1,5 @@
 package dev.bobbin.gateway.store;
 
-import org.sqlite.SQLiteException;
-import org.sqlite.SQLiteErrorCode;
-import dev.bobbin.gateway.util.Deadline;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.zaxxer.hikari.HikariDataSource;
 import com.zaxxer.hikari.HikariPoolMXBean;
@@ -10,6 +7,7 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.gateway.config.GatewayConfig;
+import dev.bobbin.gateway.util.Deadline;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -27,6 +25,8 @@ import org.flywaydb.core.api.FlywayException;
 import org.flywaydb.core.api.MigrationInfo;
 import org.flywaydb.core.api.configuration.FluentConfiguration;
 import org.jspecify.annotations.Nullable;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
 
 /** The store's connection pool. It connects and migrates on first use, so a gateway starts while the store is down. */
 public final class Database implements AutoCloseable {
@@ -151,11 +151,15 @@ public final class Database implements AutoCloseable {
             return executeStatement(sql, statement -> mapRows(statement, mapper, parameters));
         }
         return executeStatement(sql, statement -> VerifiedRead.readRows(statement, sql, mapper, parameters, false))
-                .orElseGet(() -> executeWrite(sql, statement -> VerifiedRead.readRows(statement, sql, mapper, parameters, true)
-                        .orElseThrow(() -> new SQLiteException(StoreReplica.MISMATCH_MESSAGE, SQLiteErrorCode.SQLITE_CORRUPT))));
+                .orElseGet(() -> executeWrite(
+                        sql,
+                        statement -> VerifiedRead.readRows(statement, sql, mapper, parameters, true)
+                                .orElseThrow(() -> new SQLiteException(
+                                        StoreReplica.MISMATCH_MESSAGE, SQLiteErrorCode.SQLITE_CORRUPT))));
     }
 
-    static <T> List<T> mapRows(PreparedStatement statement, RowMapper<T> mapper, @Nullable Object[] parameters) throws SQLException {
+    static <T> List<T> mapRows(PreparedStatement statement, RowMapper<T> mapper, @Nullable Object[] parameters)
+            throws SQLException {
         List<T> values = new ArrayList<>();
         try (ResultSet rows = bindParameters(statement, parameters).executeQuery()) {
             while (rows.next()) {
@@ -284,7 +288,8 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    private <T> T executeOnConnection(Connection connection, String sql, StatementAction<T> action) throws SQLException {
+    private <T> T executeOnConnection(Connection connection, String sql, StatementAction<T> action)
+            throws SQLException {
         try {
             if (isEmbedded(url)) {
                 StoreReplica.installTriggers(connection);

@@ -1,8 +1,7 @@
 package dev.bobbin.gateway.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.jspecify.annotations.Nullable;
-import org.sqlite.core.Codes;
+
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.sql.Connection;
@@ -11,8 +10,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 import org.sqlite.SQLiteConnection;
+import org.sqlite.core.Codes;
 
 /** The SQL function {@code row_checksum}: the CRC-32C of its arguments. The checksum of a file is the sum over its replicated rows. */
 final class RowChecksum extends Function {

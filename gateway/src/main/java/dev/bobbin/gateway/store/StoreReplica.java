@@ -66,7 +66,8 @@ final class StoreReplica {
             for (String column : List.of("query_id", "outcome_millis")) {
                 statement.execute("CREATE INDEX replica.replica_%1$s ON replica_queued_query (%1$s)".formatted(column));
             }
-            statement.execute("CREATE INDEX replica.replica_start ON replica_queued_query (outcome_millis) WHERE start_state = 'PENDING'");
+            statement.execute(
+                    "CREATE INDEX replica.replica_start ON replica_queued_query (outcome_millis) WHERE start_state = 'PENDING'");
             statement.execute("DROP TABLE IF EXISTS replica." + IDENTITY_TABLE);
             statement.execute("CREATE TABLE replica.%s AS SELECT '%s' AS identity_text"
                     .formatted(IDENTITY_TABLE, getIdentity(storeFile)));

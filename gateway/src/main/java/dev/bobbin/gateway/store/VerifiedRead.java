@@ -28,7 +28,11 @@ final class VerifiedRead {
      * {@code excludeWriters} is true. After an {@code SQLException}, the connection may have an open transaction.
      */
     static <T> Optional<List<T>> readRows(
-            PreparedStatement query, String sql, Database.RowMapper<T> mapper, @Nullable Object[] parameters, boolean excludeWriters)
+            PreparedStatement query,
+            String sql,
+            Database.RowMapper<T> mapper,
+            @Nullable Object[] parameters,
+            boolean excludeWriters)
             throws SQLException {
         Connection connection = query.getConnection();
         try (Statement control = connection.createStatement()) {
@@ -36,8 +40,8 @@ final class VerifiedRead {
                 return Optional.of(Database.mapRows(query, mapper, parameters));
             }
             control.execute(excludeWriters ? "BEGIN IMMEDIATE" : "BEGIN");
-            try (PreparedStatement replicaQuery =
-                    connection.prepareStatement(REPLICATED_TABLE.matcher(sql).replaceAll(StoreReplica.TABLE_PREFIX + "$0"))) {
+            try (PreparedStatement replicaQuery = connection.prepareStatement(
+                    REPLICATED_TABLE.matcher(sql).replaceAll(StoreReplica.TABLE_PREFIX + "$0"))) {
                 Optional<List<T>> rows = computeChecksum(query, parameters) == computeChecksum(replicaQuery, parameters)
                         ? Optional.of(Database.mapRows(query, mapper, parameters))
                         : Optional.empty();

@@ -2,7 +2,6 @@ package dev.bobbin.gateway.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.primitives.Bytes;
@@ -125,11 +124,13 @@ class StoreRepairTest {
     void damageUnderARunningGatewayIsNeitherServedNorReported(String fileName, String damageSql) throws SQLException {
         try (Database database = openDatabase()) {
             assertHasAcknowledgedRows(database);
-            try (Connection connection = DriverManager.getConnection(EmbeddedStore.formatUrl(directory.resolve(fileName)));
+            try (Connection connection =
+                            DriverManager.getConnection(EmbeddedStore.formatUrl(directory.resolve(fileName)));
                     Statement statement = connection.createStatement()) {
                 statement.execute(damageSql);
             }
-            assertThat(database.update("UPDATE routing_rules SET rules_json = 'rules'")).isEqualTo(1);
+            assertThat(database.update("UPDATE routing_rules SET rules_json = 'rules'"))
+                    .isEqualTo(1);
             assertHasAcknowledgedRows(database);
         }
     }

@@ -1,7 +1,7 @@
 package dev.bobbin.testing.gateway;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -59,14 +59,15 @@ class GatewayPageMemoryIT {
         for (String headers : List.of(longHeader, longHeader + "\r\n\r\n", "a:b\r\n".repeat(20_000))) {
             byte[] request = ("GET /v1/info HTTP/1.1\r\nHost: 127.0.0.1\r\n" + headers).getBytes(UTF_8);
             for (int index = 0; index < 200; index++) {
-                Socket socket = resources.register(new Socket(InetAddress.getLoopbackAddress(), client.server().getPort()));
+                Socket socket = resources.register(new Socket(
+                        InetAddress.getLoopbackAddress(), client.server().getPort()));
                 // The gateway may close the connection.
                 var _ = catchThrowable(() -> socket.getOutputStream().write(request));
             }
         }
+        assertThat(client.post("pages 1").has("error")).isFalse();
         RawClient largeClient = client.withHeader("X-Padding", "x".repeat(900_000));
         Await.until(() -> catchThrowable(() -> largeClient.getJson("/v1/info")) == null);
-        assertThat(client.post("pages 1").has("error")).isFalse();
     }
 
     private RawClient startGateway() throws IOException {

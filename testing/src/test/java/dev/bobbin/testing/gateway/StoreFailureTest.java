@@ -234,11 +234,13 @@ class StoreFailureTest {
         RawClient client = deployment.startReadyGateway("first");
         client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
         for (String sql : List.of("pages 1", "pages 2")) {
-            assertThat(client.getStatus("DELETE", getNextPath(client.post(sql)))).isEqualTo(204);
+            assertThat(client.getStatus("DELETE", getNextPath(client.post(sql))))
+                    .isEqualTo(204);
         }
         executeInStore("UPDATE query_history SET summary_json = replace(summary_json, 'pages 2', 'pages 3')");
 
-        assertThat(client.getJson("/api/v1/queries?state=FAILED").findValuesAsString("sql")).containsExactly("pages 1");
+        assertThat(client.getJson("/api/v1/queries?state=FAILED").findValuesAsString("sql"))
+                .containsExactly("pages 1");
     }
 
     @Test

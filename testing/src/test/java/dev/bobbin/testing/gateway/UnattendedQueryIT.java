@@ -214,6 +214,14 @@ class UnattendedQueryIT {
     }
 
     @Test
+    void aQueryIsNotLiveAfterItsLastRow() {
+        JsonNode page = client.pollForRows(client.post("EXECUTE IMMEDIATE 'SELECT 1'"));
+
+        assertThat(page.has("nextUri")).isTrue();
+        assertThat(getSummary(getId(page)).required("delivering").asBoolean()).isFalse();
+    }
+
+    @Test
     void submissionReportsASyntaxError() {
         assertThatThrownBy(() -> callProcedure("attach_query", submitQuery("SELECT FROM")))
                 .hasMessageContaining("line 1:8");
