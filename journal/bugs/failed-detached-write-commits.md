@@ -5,5 +5,5 @@
 - **Cause:** An earlier poll had stored the request to start it. The error and the cancel were recorded nowhere.
 - **Fix:** A gateway that knows the statement keeps it waiting. One that cannot read it says in the error that the outcome is unknown. A cancel that the store fails stays in the gateway's memory, which applies it before it dispatches or starts the statement. A cancel that reaches neither a leader nor the store is now kept in memory too.
 - **Second fix:** Such a cancel was lost if its gateway stopped during the outage. It is now in the data directory. After an outage, every gateway delays the starts of waiting detached statements by 10 s, so that the others apply their cancels first.
-- **Open:** If the gateway with the cancel stays down or cut off for longer, another can start the statement. Nothing else has the cancel, so it gets status 503.
+- **Open:** If the gateway with the cancel stays down or cut off for longer, another can start the statement. Nothing else has the cancel, so it gets status 503. The other gateways cannot tell this from the death of a gateway that had no cancel, so they would have to hold every waiting detached statement until it returns.
 - **Test:** `StoreFailureTest`.

@@ -6,5 +6,5 @@
 - **Fix:** Both files keep the sum of their replicated rows' CRC-32C, which the triggers update. A start, and a running gateway about every 5 s, recomputes it, and the file that matches replaces the one that does not. An update or deletion first compares its row with the replica, so that it cannot copy damage.
 - **Failed attempts:** None.
 - **Cost:** Each write hashes its row up to three times. The verification pauses 50 times as long as it ran. Neither was measured. An edit with `sqlite3` counts as damage unless the replica is moved away.
-- **Open:** Reads are not verified, so damage under a running gateway can be served until the next verification. The history has neither a checksum nor a replica.
+- **Second fix:** Damage under a running gateway was served until the next verification, and damage to the replica gave status 503. Each read of a replicated table now runs on both files, and a statement that finds damage waits for the repair and is repeated. A row of the history has a checksum, and is omitted if it does not match. A read runs three times; the cost was not measured.
 - **Test:** `StoreRepairTest`.
