@@ -30,6 +30,9 @@ final class HeaderBudget extends HttpConnectionFactory {
 
     private static final int FIELD_OVERHEAD_BYTES = 160;
 
+    /** A larger charge is admitted only within half of the budget, which leaves room for ordinary prepared statements. */
+    private static final int LARGE_CHARGE_BYTES = 256 << 10;
+
     private final long maxBytes;
     private final SequencedMap<HttpConnection, Long> charges = new LinkedHashMap<>();
     private long usedBytes;
@@ -54,7 +57,10 @@ final class HeaderBudget extends HttpConnectionFactory {
             }
             long previousBytes = charges.getOrDefault(connection, 0L);
             long chargeBytes = Math.max(sizeBytes, previousBytes);
-            long excessBytes = usedBytes - previousBytes + chargeBytes - maxBytes;
+            long excessBytes = usedBytes
+                    - previousBytes
+                    + chargeBytes
+                    - (chargeBytes > LARGE_CHARGE_BYTES ? maxBytes / 2 : maxBytes);
             for (var entry : charges.entrySet()) {
                 if (excessBytes <= 0) {
                     break;

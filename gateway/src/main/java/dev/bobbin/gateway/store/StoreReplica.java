@@ -106,7 +106,10 @@ final class StoreReplica {
                                         RowChecksum.formatRowChecksum(statement, table, "copy"),
                                         table);
                 String deleteRow = "DELETE FROM replica_%s WHERE source_rowid = OLD.rowid".formatted(table);
-                statement.execute(formatTrigger(table, "INSERT", copyRow, "+" + newChecksum));
+                // An insert would otherwise overwrite the copy of a lost row that had its rowid.
+                String verifyAbsence = "SELECT RAISE(ABORT, '%s') FROM replica_%s WHERE source_rowid = NEW.rowid; "
+                        .formatted(MISMATCH_MESSAGE, table);
+                statement.execute(formatTrigger(table, "INSERT", verifyAbsence + copyRow, "+" + newChecksum));
                 statement.execute(
                         formatTrigger(table, "UPDATE", verifyRow + copyRow, "+" + newChecksum + "-" + oldChecksum));
                 statement.execute(formatTrigger(table, "DELETE", verifyRow + deleteRow, "-" + oldChecksum));

@@ -136,6 +136,19 @@ class StoreRepairTest {
     }
 
     @Test
+    void anInsertDoesNotOverwriteTheCopyOfALostRow() throws SQLException {
+        try (Database database = openDatabase()) {
+            try (Connection connection = DriverManager.getConnection(getStoreUrl());
+                    Statement statement = connection.createStatement()) {
+                statement.execute("DELETE FROM pending_cancellation");
+            }
+            database.update("INSERT INTO pending_cancellation VALUES ('new', '/page', '')");
+            assertThat(queryStrings(database, "SELECT query_id FROM pending_cancellation"))
+                    .containsExactlyInAnyOrder("canceled", "new");
+        }
+    }
+
+    @Test
     void completesARepairThatWasInterruptedBetweenItsRenames() throws IOException {
         Files.move(directory.resolve(EmbeddedStore.FILE_NAME), directory.resolve(StoreRepair.REBUILT_FILE_NAME));
         try (Database database = openDatabase()) {

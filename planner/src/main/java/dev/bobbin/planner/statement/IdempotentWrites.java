@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.write.ClientKey;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.core.vector.Value;
@@ -56,7 +57,8 @@ final class IdempotentWrites {
                 computeDigest(List.of(
                         SqlFormatter.formatSql(statement),
                         context.listParameterValues().stream()
-                                .map(value -> List.of(value.type().toString(), context.evaluate(value)))
+                                .map(value -> List.of(
+                                        value.type().toString(), evaluateOrGetError(() -> context.evaluate(value))))
                                 .toList())),
                 computeDigest(List.of(
                         context.getSource().tokens().get(),
@@ -94,6 +96,15 @@ final class IdempotentWrites {
         return List.of(
                 partCount < 3 ? nullToEmpty(session.catalog()) : "",
                 partCount < 2 ? nullToEmpty(session.schema()) : "");
+    }
+
+    /** A parameter that cannot be evaluated need not fail its statement, as in {@code try(?)}. */
+    private static Object evaluateOrGetError(Supplier<Value> evaluation) {
+        try {
+            return evaluation.get();
+        } catch (BobbinException e) {
+            return e.getFailure().name();
+        }
     }
 
     private static @Nullable Write findWrite(Statement statement) {

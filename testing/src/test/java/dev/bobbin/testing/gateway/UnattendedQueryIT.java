@@ -108,6 +108,10 @@ class UnattendedQueryIT {
             }
             insert.setInt(1, 4);
             assertThatThrownBy(insert::executeUpdate).hasMessageContaining("under the same idempotency_key");
+            statement.execute("SET SESSION idempotency_key = 'guarded'");
+            assertThat(statement.executeUpdate(
+                            "EXECUTE IMMEDIATE 'CREATE TABLE guarded AS SELECT try(?) AS id' USING 1 / 0"))
+                    .isEqualTo(1);
         }
         assertThat(cluster.query("SELECT count(*), sum(id) FROM iceberg.keyed.loads"))
                 .containsExactly(List.of(3L, 6L));
