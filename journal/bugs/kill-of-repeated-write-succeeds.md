@@ -6,6 +6,7 @@
 - **Cause:** The planner answers such a statement, so it has no change in the log, and counted as a read.
 - **Fix:** Every finished statement with an update type counts as committed, unless it only changes the session. That includes one that
   `IF EXISTS` or `IF NOT EXISTS` made unnecessary.
-- **Failed attempts:** None.
+- **Failed attempts:** None. The kill of a repeated `EXPLAIN ANALYZE` of a write still succeeds, without an effect, since its result has no
+  update type. An expected failure shows it.
 - **Cost:** None.
 - **Test:** `TableCommitIT.writeThatAnEarlierRunCommittedCannotBeKilled`.

@@ -11,6 +11,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.testing.ClusterObserver;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import java.io.File;
@@ -97,12 +98,22 @@ class TableCommitIT {
 
     @Test
     void writeThatAnEarlierRunCommittedCannotBeKilled() throws Exception {
-        String sql = getInsert(table) + " -- repeated";
+        assertRepetitionCannotBeKilled(getInsert(table));
+    }
+
+    @Test
+    @ExpectedFailure("kill-of-repeated-explain-analyze-succeeds")
+    void analyzedWriteThatAnEarlierRunCommittedCannotBeKilled() throws Exception {
+        assertRepetitionCannotBeKilled("EXPLAIN ANALYZE " + getInsert(table));
+    }
+
+    private void assertRepetitionCannotBeKilled(String writeSql) throws Exception {
+        String sql = writeSql + " -- repeated";
         try (Connection connection = connect(FIRST_CLUSTER);
                 Statement statement = connection.createStatement()) {
             statement.execute("SET SESSION idempotency_key = 'once'");
-            statement.executeLargeUpdate(getInsert(table));
-            statement.executeLargeUpdate(sql);
+            statement.execute(writeSql);
+            statement.execute(sql);
         }
         String selection = " FROM system.runtime.queries WHERE query = '%s'".formatted(sql);
         String kill = "CALL system.runtime.kill_query('%s')".formatted(queryValue("SELECT query_id" + selection));

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 
 /**
@@ -101,12 +102,17 @@ final class SimulatedFleet implements AutoCloseable {
         Set<AttemptId> objects = ConcurrentHashMap.newKeySet();
         objectsByNodeId.put(endpoint.nodeId(), objects);
         List<ReconnectingClient<SpoolControlMessage>> clients = new ArrayList<>();
+        AtomicReference<LogPosition> position = new AtomicReference<>(LogPosition.INITIAL);
         for (NodeAddress coordinator : coordinators) {
             clients.add(transport.connectPersistently(coordinator, SpoolControlMessage.PROTOCOL, incoming -> {
                 switch (incoming.message()) {
                     case SpoolControlMessage.ListInventory(long term) ->
                         incoming.connection()
                                 .send(new SpoolControlMessage.Inventory(endpoint, term, List.copyOf(objects)));
+                    case SpoolControlMessage.RecordLogSequence(long term, long logId, long sequence) ->
+                        position.set(new LogPosition(logId, term, sequence));
+                    case SpoolControlMessage.SaveLogPosition _ ->
+                        incoming.connection().send(new SpoolControlMessage.LogPositionSaved(position.get()));
                     case SpoolControlMessage.DeleteObjects delete ->
                         delete.objects().forEach(objects::remove);
                     default -> {}
