@@ -120,6 +120,17 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
                     field.nestedMapping() == null ? null : moveNames(field.nestedMapping(), moves, schema)));
         }
         // A field that has only moved names has none in the stored mapping, and PyIceberg removes such entries.
+        for (MovedName move : moves) {
+            Types.NestedField field = schema.findField(move.fieldId());
+            if (field != null
+                    && mapping.field(move.mappedFieldId()) != null
+                    && mapping.field(move.fieldId()) == null
+                    && fields.stream()
+                            .flatMap(sibling -> sibling.names().stream())
+                            .noneMatch(field.name()::equalsIgnoreCase)) {
+                names.put(move.fieldId(), field.name());
+            }
+        }
         for (int id : names.keySet()) {
             Types.NestedField field = schema.findField(id);
             if (field != null) {

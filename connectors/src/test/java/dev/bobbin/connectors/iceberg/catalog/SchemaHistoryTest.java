@@ -208,6 +208,10 @@ class SchemaHistoryTest extends SharedTableFixture {
                 .commit();
         assertThat(Scans.readRows(catalog, getTable(), "name"))
                 .containsExactly(List.of(Value.NULL), List.of(Value.of("b")));
+
+        table.updateSchema().renameColumn("name", "label").commit();
+        append("SELECT 3 AS id, 'c' AS label", "{}", "");
+        assertThat(Scans.readRows(catalog, getTable(), "label").getLast()).containsExactly(Value.of("c"));
     }
 
     @Test
