@@ -212,7 +212,8 @@ public final class StatementProxy {
             return procedures.attachQuery(statement, attachedId.get());
         }
         StatementRoute route = dispatcher.selectRoute(statement);
-        if (settings.isStoreAvailable() && queue.hasPrecedingQuery(route)) {
+        if (queue.hasPrecedingQueryOfLimitedUser(route)
+                || (settings.isStoreAvailable() && queue.hasPrecedingQuery(route))) {
             return new DispatchResult.Deferred(QueryQueue.PRECEDING_QUERIES_REASON, false);
         }
         return dispatcher.dispatch(route, () -> Optional.of(statement));

@@ -137,6 +137,16 @@ public final class QueryQueue implements AutoCloseable {
                         .anyMatch(user -> user.equals(route.user()) || !dispatcher.isAtLimit(user));
     }
 
+    /** Returns whether the user has a limit and a waiting statement in the group. That order also holds during an outage. */
+    public boolean hasPrecedingQueryOfLimitedUser(StatementRoute route) {
+        return route.requiredClusterId() == null
+                && route.rules().findUserLimit(route.user()).isPresent()
+                && entries.values().stream()
+                        .map(entry -> entry.query().route())
+                        .anyMatch(waiting -> waiting.group().equals(route.group())
+                                && waiting.user().equals(route.user()));
+    }
+
     public Optional<QueuedQueryHandle> find(QueryId queryId) {
         return Optional.ofNullable(entries.get(queryId)).map(Entry::query).or(() -> loadHandle(queryId));
     }

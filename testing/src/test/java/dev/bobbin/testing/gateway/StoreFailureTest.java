@@ -244,6 +244,19 @@ class StoreFailureTest {
     }
 
     @Test
+    void aLimitedUserDoesNotOvertakeTheirWaitingQueryDuringAnOutage() throws SQLException {
+        RawClient client = deployment.startReadyGateway("first");
+        client.sendForJson("PUT", "/api/v1/routing-rules", "{\"userLimits\": [{\"maxLiveQueries\": 1}]}");
+        JsonNode first = client.poll(enqueueDetachedQuery(client));
+        executeInStore(
+                "CREATE TRIGGER fail_update BEFORE UPDATE ON queued_query BEGIN SELECT RAISE(FAIL, 'full'); END");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        Await.until(() -> client.poll(first).toString().contains("store is unavailable"));
+
+        assertThat(RawClient.getId(client.post("pages 1"))).endsWith("_gateway");
+    }
+
+    @Test
     void aPollOfAnUnloadedDetachedQueryStartsItAfterAnOutage() throws SQLException {
         JsonNode queued = enqueueDetachedQuery(deployment.startReadyGateway("first"));
         deployment.stopGateway("first");
