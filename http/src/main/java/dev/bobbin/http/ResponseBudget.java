@@ -6,24 +6,24 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that buffered responses take. A user may hold at most as much as stays free. Responses that exceed a quarter of
- * the budget are held outside it, one at a time. It is thread-safe.
+ * the budget share a separate quota, in which a user's first response may take all that is free. It is thread-safe.
  */
 public final class ResponseBudget {
     /** A socket's send buffer takes a response of this size at once, so it is never refused. */
     private static final long MAX_UNCOUNTED_BYTES = 16 << 10;
 
-    private final UserQuota quota;
+    private final UserQuota ordinaryQuota;
+    private final UserQuota oversizedQuota;
     private final long maxCountedBytes;
     private final long maxLeaseBytes;
-    private @Nullable Lease oversizedLease;
 
-    /** @param maxLeaseBytes the largest size that is ever granted */
+    /** @param maxLeaseBytes the largest size that is ever granted, and the limit of all oversized responses together */
     public ResponseBudget(long limitBytes, long maxLeaseBytes) {
-        quota = new UserQuota(limitBytes);
+        ordinaryQuota = new UserQuota(limitBytes);
+        oversizedQuota = new UserQuota(maxLeaseBytes);
         maxCountedBytes = limitBytes / 4;
         this.maxLeaseBytes = maxLeaseBytes;
     }
@@ -31,6 +31,17 @@ public final class ResponseBudget {
     /** Returns a lease of no bytes. */
     public Lease openLease(String user) {
         return new Lease(user);
+    }
+
+    private UserQuota getQuota(long sizeBytes) {
+        return sizeBytes > maxCountedBytes ? oversizedQuota : ordinaryQuota;
+    }
+
+    private boolean canGrant(String user, long sizeBytes) {
+        if (sizeBytes > maxCountedBytes && oversizedQuota.getUserBytes(user) == 0) {
+            return sizeBytes <= oversizedQuota.getFreeBytes();
+        }
+        return getQuota(sizeBytes).canAdd(user, sizeBytes);
     }
 
     /** The memory of one response. */
@@ -52,18 +63,11 @@ public final class ResponseBudget {
                 if (sizeBytes <= MAX_UNCOUNTED_BYTES) {
                     return true;
                 }
-                boolean oversized = sizeBytes > maxCountedBytes;
-                if (released
-                        || sizeBytes > maxLeaseBytes
-                        || (oversized ? oversizedLease != null : !quota.canAdd(user, sizeBytes))) {
+                if (released || sizeBytes > maxLeaseBytes || !canGrant(user, sizeBytes)) {
                     return false;
                 }
-                if (oversized) {
-                    oversizedLease = this;
-                } else {
-                    countedBytes = sizeBytes;
-                    quota.addBytes(user, sizeBytes);
-                }
+                countedBytes = sizeBytes;
+                getQuota(sizeBytes).addBytes(user, sizeBytes);
                 return true;
             }
         }
@@ -109,11 +113,8 @@ public final class ResponseBudget {
         }
 
         private void returnBytes() {
-            if (equals(oversizedLease)) {
-                oversizedLease = null;
-                ResponseBudget.this.notifyAll();
-            } else if (countedBytes > 0) {
-                quota.addBytes(user, -countedBytes);
+            if (countedBytes > 0) {
+                getQuota(countedBytes).addBytes(user, -countedBytes);
                 countedBytes = 0;
                 ResponseBudget.this.notifyAll();
             }

@@ -43,6 +43,16 @@ class ResponseBudgetTest {
     }
 
     @Test
+    void unreadOversizedResponsesLeaveRoomForAnotherUser() {
+        assertThat(budget.openLease("slow").tryResize(5 * MEGABYTE)).isTrue();
+        assertThat(budget.openLease("slow").tryResize(5 * MEGABYTE)).isTrue();
+        assertThat(budget.openLease("slow").tryResize(5 * MEGABYTE)).isFalse();
+
+        assertThat(budget.openLease("other").tryResize(10 * MEGABYTE)).isTrue();
+        assertThat(budget.openLease("third").tryResize(3 * MEGABYTE)).isFalse();
+    }
+
+    @Test
     void responseThatNeverFitsFailsByName() {
         ResponseBudget.Lease lease = budget.openLease("user");
 
