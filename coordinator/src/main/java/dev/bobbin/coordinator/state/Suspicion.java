@@ -43,7 +43,8 @@ public record Suspicion(long progress, int termCount, long longestTermMillis, lo
         if (deferred) {
             return new Suspicion(newProgress, 0, Math.min(termMillis, MAX_SHORT_TERM_MILLIS), epochMillis);
         }
-        if (newProgress != progress || (!isSuspect() && termMillis > MAX_SHORT_TERM_MILLIS)) {
+        // A query without any progress is not admitted. It has only been planned, which its Resumption observes.
+        if (newProgress == 0 || newProgress != progress || (!isSuspect() && termMillis > MAX_SHORT_TERM_MILLIS)) {
             return createCleared(newProgress, epochMillis);
         }
         if (isSuspect()) {

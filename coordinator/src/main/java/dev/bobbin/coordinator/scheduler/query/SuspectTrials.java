@@ -27,15 +27,25 @@ final class SuspectTrials {
     private final LeaderContext context;
     private final Consumer<List<QueryRun>> resumer;
     private final Queue<List<QueryRun>> pendingBatches = new ArrayDeque<>();
-    private final long longestTermMillis;
+    private final long controlMillis;
+    private final long trialMillis;
 
     SuspectTrials(LeaderContext context, List<QueryRun> suspects, Consumer<List<QueryRun>> resumer) {
         this.context = context;
         this.resumer = resumer;
-        longestTermMillis = suspects.stream()
+        long longestTermMillis = suspects.stream()
                 .mapToLong(run -> run.getState().getSuspicion().longestTermMillis())
                 .max()
                 .orElse(0);
+        int failedTrialCount = suspects.stream()
+                .mapToInt(run -> run.getState().getSuspicion().getFailedTrialCount())
+                .max()
+                .orElse(0);
+        trialMillis = (long) (TRIAL_FACTOR * longestTermMillis);
+        // Every second control period outlasts the previous leader's first trial,
+        // so failovers at a regular interval clear the suspects.
+        controlMillis = Math.max(MIN_CONTROL_MILLIS, CONTROL_FACTOR * longestTermMillis)
+                + (failedTrialCount % 2 == 0 ? 0 : 2 * trialMillis);
         suspects.stream()
                 .collect(Collectors.groupingBy(
                         run -> run.getState().getSuspicion().getFailedTrialCount(), TreeMap::new, Collectors.toList()))
@@ -45,7 +55,7 @@ final class SuspectTrials {
 
     void startControlPeriod() {
         if (!pendingBatches.isEmpty()) {
-            context.schedule(Math.max(MIN_CONTROL_MILLIS, CONTROL_FACTOR * longestTermMillis), this::startNextTrial);
+            context.schedule(controlMillis, this::startNextTrial);
         }
     }
 
@@ -57,7 +67,7 @@ final class SuspectTrials {
         List<QueryId> queryIds = batch.stream().map(QueryRun::getId).toList();
         context.getLog().append(new LogRecord.TrialStarted(queryIds), () -> {
             resumer.accept(batch);
-            context.schedule((long) (TRIAL_FACTOR * longestTermMillis), () -> {
+            context.schedule(trialMillis, () -> {
                 context.getLog().append(new LogRecord.TrialPassed(queryIds));
                 startNextTrial();
             });
