@@ -59,6 +59,47 @@ class CoordinatorMemoryTest {
     }
 
     @Test
+    void queuedPlansFailNoRunningQuery(@TempDir Path directory) throws IOException {
+        options.properties.put("query.plan-memory", "256kB");
+        options.setResourceGroups(directory, "[{'name': 'default', 'maxRunningQueries': 1}]");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient running = cluster.submit(QuerySpec.createChain(2, 30, 60_000), createSession("etl"));
+        cluster.events.runFor(3000);
+
+        List<SimulatedClient> queued = IntStream.range(0, 60)
+                .mapToObj(index -> cluster.submit(QuerySpec.createChain(1, 8, 10), createSession("analyst" + index)))
+                .toList();
+        cluster.clients.forEach(cluster::runUntilDone);
+
+        assertThat(running.failure).isNull();
+        assertThat(queued)
+                .anyMatch(client -> client.failure == null)
+                .anyMatch(client ->
+                        client.failure != null && client.failure.message().contains("query.plan-memory"));
+    }
+
+    @Test
+    void acceptedPlansSurviveFailovers(@TempDir Path directory) throws IOException {
+        options.properties.put("query.plan-memory", "256kB");
+        options.setResourceGroups(directory, "[{'name': 'default', 'maxRunningQueries': 1}]");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.submit(QuerySpec.createChain(1, 1, 600_000), createSession("etl"));
+        for (int index = 0; index < 12; index++) {
+            cluster.events.runFor(3000);
+            cluster.submit(QuerySpec.createChain(1, index == 0 ? 120 : 4, 10), createSession("analyst" + index));
+        }
+        cluster.events.runFor(3000);
+        assertThat(cluster.clients).noneMatch(SimulatedClient::isDone);
+
+        for (int index = 0; index < 6; index++) {
+            cluster.log.handOver(cluster.log.getLeader(), cluster.coordinators.get(index % 3));
+            cluster.events.runFor(10_000);
+        }
+
+        assertThat(cluster.clients).noneMatch(SimulatedClient::isDone);
+    }
+
+    @Test
     void oldestAttemptHistoryIsDroppedAndRefusesNothing() {
         options.properties.put("query.plan-memory", "256kB");
         SimulatedCluster cluster = SimulatedCluster.start(options);

@@ -9,12 +9,12 @@ import dev.bobbin.coordinator.state.LogRecord.ChangePrepared;
 import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.buffer.UserQuota;
-import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -36,13 +36,20 @@ public final class StatementQuota {
 
     private final UserQuota statements;
     private final UserQuota plans;
+    /** The part of the plan quota that only the later steps and commits of admitted queries may use. */
+    private final long reservedPlanBytes;
+
+    private final long maxQueryPlanBytes;
     private final Map<QueryId, Charge> charges = new HashMap<>();
+    private final Set<QueryId> inheritedQueryIds = new HashSet<>();
     /** The ended queries whose file lists stay until their clean-up. */
     private final Set<Query> queriesWithFiles = new LinkedHashSet<>();
 
     public StatementQuota(long statementLimitBytes, long planLimitBytes) {
         statements = new UserQuota(statementLimitBytes);
         plans = new UserQuota(planLimitBytes);
+        reservedPlanBytes = planLimitBytes / 4;
+        maxQueryPlanBytes = planLimitBytes / 2;
     }
 
     /** @throws BobbinException if the user may not register the statement */
@@ -71,15 +78,12 @@ public final class StatementQuota {
         }
         Charge charge = charges.getOrDefault(query.getId(), NO_CHARGE);
         long planBytes = HeapSizes.estimatePlanGrowth(record);
-        // A running query is not failed for the plans of its user's other queries.
-        long heldBytes = admitted ? charge.planBytes() : plans.getUserBytes(user);
-        if (planBytes > 0 && heldBytes + planBytes > plans.getFreeBytes() - planBytes) {
-            return Optional.of(describeRefusal(
-                    planBytes,
-                    CoordinatorConfig.PLAN_MEMORY,
-                    admitted ? "its earlier steps" : "the user's unfinished queries",
-                    heldBytes,
-                    plans));
+        if (planBytes > 0) {
+            Optional<Failure> refusal =
+                    admitted ? checkLaterStep(charge.planBytes(), planBytes) : checkFirstStep(query, planBytes);
+            if (refusal.isPresent()) {
+                return refusal;
+            }
         }
         setCharge(
                 query.getRegistration(),
@@ -91,6 +95,9 @@ public final class StatementQuota {
     public void updateQuery(Query query) {
         Charge charge = new Charge(HeapSizes.estimateStatement(query), HeapSizes.estimatePlan(query));
         setCharge(query.getRegistration(), charge);
+        if (!query.hasEnded()) {
+            inheritedQueryIds.add(query.getId());
+        }
         if (query.hasEnded() && charge.planBytes() > 0) {
             queriesWithFiles.add(query);
         } else {
@@ -105,6 +112,7 @@ public final class StatementQuota {
     public void removeQuery(Query query) {
         setCharge(query.getRegistration(), NO_CHARGE);
         charges.remove(query.getId());
+        inheritedQueryIds.remove(query.getId());
         queriesWithFiles.remove(query);
     }
 
@@ -115,26 +123,49 @@ public final class StatementQuota {
                 .collect(Collectors.toSet());
     }
 
-    private Failure describeStatementRefusal(String user, long sizeBytes) {
-        return describeRefusal(
-                sizeBytes,
-                CoordinatorConfig.STATEMENT_MEMORY,
-                "the user's recent statements and their results",
-                statements.getUserBytes(user),
-                statements);
+    /** A user may hold twice what stays free outside the reserved part, which is at most half of the quota. */
+    private Optional<Failure> checkFirstStep(Query query, long sizeBytes) {
+        String user = query.getRegistration().session().user();
+        long heldBytes = plans.getUserBytes(user);
+        long availableBytes = (2 * (plans.getFreeBytes() - reservedPlanBytes) - heldBytes) / 3;
+        if (inheritedQueryIds.contains(query.getId())) {
+            // A new leader plans the queued queries in another order, so this limit must not depend on the order.
+            availableBytes = Math.min(maxQueryPlanBytes, plans.getFreeBytes() - reservedPlanBytes / 2);
+        }
+        return checkPlanSize(sizeBytes, availableBytes, "the user's unfinished queries", heldBytes);
     }
 
-    private static Failure describeRefusal(
-            long sizeBytes, ConfigKey<Long> key, String holder, long heldBytes, UserQuota quota) {
-        return Failure.of(
+    /** @param heldBytes the size of the query's earlier steps; the other queries of its user do not count */
+    private Optional<Failure> checkLaterStep(long heldBytes, long sizeBytes) {
+        long availableBytes = Math.min(maxQueryPlanBytes - heldBytes, plans.getFreeBytes() / 2);
+        return checkPlanSize(sizeBytes, availableBytes, "its earlier steps", heldBytes);
+    }
+
+    private static Optional<Failure> checkPlanSize(long sizeBytes, long availableBytes, String holder, long heldBytes) {
+        if (sizeBytes <= availableBytes) {
+            return Optional.empty();
+        }
+        return Optional.of(Failure.of(
                 StandardErrorCode.QUERY_QUEUE_FULL,
-                "The query needs %s of %s, and %s take %s. Only %s are free, and as much as they take must stay free"
+                "The query needs %s of %s, and %s take %s. Only %s are available to it"
                         .formatted(
                                 formatSize(sizeBytes),
-                                key.name(),
+                                CoordinatorConfig.PLAN_MEMORY.name(),
                                 holder,
                                 formatSize(heldBytes),
-                                formatSize(Math.max(0, quota.getFreeBytes()))));
+                                formatSize(Math.max(0, availableBytes)))));
+    }
+
+    private Failure describeStatementRefusal(String user, long sizeBytes) {
+        return Failure.of(
+                StandardErrorCode.QUERY_QUEUE_FULL,
+                ("The query needs %s of %s, and the user's recent statements and their results take %s. "
+                                + "Only %s are free, and as much as they take must stay free")
+                        .formatted(
+                                formatSize(sizeBytes),
+                                CoordinatorConfig.STATEMENT_MEMORY.name(),
+                                formatSize(statements.getUserBytes(user)),
+                                formatSize(Math.max(0, statements.getFreeBytes()))));
     }
 
     private void setCharge(QueryRegistered registration, Charge charge) {

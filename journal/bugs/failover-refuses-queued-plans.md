@@ -1,0 +1,9 @@
+# A failover failed queued queries
+
+- **Found by:** An independent tester of recent fixes.
+- **Symptom:** A queued query failed with `QUERY_QUEUE_FULL` after the leader was killed.
+- **Cause:** A new leader plans queued queries again, in another order. A user's share depends on the free memory, so a large plan no longer fitted after the small ones.
+- **Fix:** The plan of an inherited query only has to fit in seven eighths of `query.plan-memory`, together with all others.
+- **Failed attempts:** None.
+- **Cost:** After a failover, one user can exceed half of the quota. A queued query can still be refused if running queries, or statements that the old leader had not planned, raise the total above seven eighths.
+- **Test:** `CoordinatorMemoryTest.acceptedPlansSurviveFailovers`.
