@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,6 +98,29 @@ class CoordinatorMemoryTest {
         }
 
         assertThat(cluster.clients).noneMatch(SimulatedClient::isDone);
+    }
+
+    @Test
+    @ExpectedFailure("new-queries-displace-inherited-plans")
+    void acceptedPlanSurvivesNewQueriesDuringAFailover(@TempDir Path directory) throws IOException {
+        options.properties.put("query.plan-memory", "256kB");
+        options.setResourceGroups(directory, "[{'name': 'default', 'maxRunningQueries': 1}]");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.submit(QuerySpec.createChain(1, 1, 600_000), createSession("etl"));
+        cluster.events.runFor(3000);
+        SimulatedClient queued = cluster.submit(QuerySpec.createChain(1, 120, 10), createSession("user"));
+        cluster.events.runFor(3000);
+
+        cluster.options.minPlanningMillis = 20_000;
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(10_000);
+        cluster.options.minPlanningMillis = 0;
+        for (int index = 0; index < 40; index++) {
+            cluster.submit(QuerySpec.createChain(1, 4, 10), createSession("analyst" + index));
+        }
+        cluster.events.runFor(30_000);
+
+        assertThat(queued.failure).isNull();
     }
 
     @Test
