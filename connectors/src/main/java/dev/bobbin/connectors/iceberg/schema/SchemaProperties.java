@@ -84,6 +84,10 @@ final class SchemaProperties {
             if (!mappedNames.contains(field.name().toLowerCase(Locale.ROOT))) {
                 names.add(field.name());
             }
+            if (names.isEmpty()) {
+                // PyIceberg removes an entry without names, including the names of its nested fields.
+                names.add("_bobbin_field_" + field.fieldId());
+            }
             MappedFields children = field.type().isNestedType()
                     ? extendMapping(
                             mapped == null ? null : mapped.nestedMapping(),

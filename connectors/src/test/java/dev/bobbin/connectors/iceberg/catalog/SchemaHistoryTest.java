@@ -202,6 +202,10 @@ class SchemaHistoryTest extends SharedTableFixture {
     @Test
     void movesANameToAFieldThatAnotherEngineRemovedFromTheMapping() throws IOException {
         createTableWithMovedName(2);
+        assertThat(NameMappingParser.fromJson(table.properties().get(TableProperties.DEFAULT_NAME_MAPPING))
+                        .find(3)
+                        .names())
+                .isNotEmpty();
         append("SELECT 2 AS id, 'b' AS name", "{}", "");
         table.updateProperties()
                 .set(TableProperties.DEFAULT_NAME_MAPPING, "[{\"field-id\": 2, \"names\": [\"Name\", \"title\"]}]")
