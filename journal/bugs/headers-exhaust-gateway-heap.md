@@ -7,3 +7,6 @@
 - **Failed attempts:** With one limit for all sizes, 90 POSTs with delayed bodies got other users' prepared statements refused. Headers above about 85 kB now get only half of the budget. Several hundred such POSTs with smaller headers can still fill it.
 - **Cost:** It extends an internal class of Jetty. Only `http.max-connections` bounds the sum of the smaller headers. The coordinators' ports have no budget.
 - **Test:** `GatewayPageMemoryIT.connectionsWithLargeHeadersStopNoGateway`.
+
+The first version charged an incomplete header only when its connection had to wait. On busy cores its test ran out of memory twice, since
+many threads read long headers at once. The parser now charges after each buffer.

@@ -1,11 +1,14 @@
 package dev.bobbin.http;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpParser;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -13,7 +16,6 @@ import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.internal.HttpConnection;
-import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,13 +102,27 @@ final class HeaderBudget extends HttpConnectionFactory {
             return sizeBytes <= UNCHARGED_BYTES || tryCharge(this, sizeBytes);
         }
 
-        /** Charges an incomplete header before the connection waits for the rest of it. */
+        /** Charges an incomplete header after each buffer, since many threads can read long ones at the same time. */
         @Override
-        public void fillInterested(Callback callback) {
-            if (!updateCharge()) {
-                getEndPoint().close();
-            }
-            super.fillInterested(callback);
+        protected HttpParser newHttpParser(HttpCompliance compliance) {
+            HttpParser standardParser = super.newHttpParser(compliance);
+            HttpParser parser =
+                    new HttpParser(
+                            (HttpParser.RequestHandler) standardParser.getHandler(),
+                            HeaderBudget.this.getHttpConfiguration().getRequestHeaderSize(),
+                            compliance) {
+                        @Override
+                        public boolean parseNext(ByteBuffer buffer) {
+                            boolean isComplete = super.parseNext(buffer);
+                            if (inHeaderState() && !updateCharge()) {
+                                getEndPoint().close();
+                            }
+                            return isComplete;
+                        }
+                    };
+            parser.setHeaderCacheSize(standardParser.getHeaderCacheSize());
+            parser.setHeaderCacheCaseSensitive(standardParser.isHeaderCacheCaseSensitive());
+            return parser;
         }
 
         @Override
