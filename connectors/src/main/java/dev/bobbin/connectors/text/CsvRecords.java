@@ -241,21 +241,21 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
     /** Fails if the declaration and the content of {@code lastRow} leave that open. */
     private boolean isTotalsRow(Row lastRow) {
-        if ((hasTotalsRow == null && !CsvTotals.hasOnlyLabel(lastRow.cells))
-                || !CsvTotals.hasSum(lastRow.cells, file, delimiter, dataOffset)) {
+        if (hasTotalsRow == null && !CsvTotals.hasOnlyLabel(lastRow.cells)) {
             return false;
         }
-        if (hasTotalsRow == null) {
+        boolean hasSum = CsvTotals.hasSum(lastRow.cells, file, delimiter, dataOffset);
+        if (hasTotalsRow == null && hasSum) {
             throw lastRow.createError(
                     "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them"
                             .formatted(TextOptions.DECLARATION_FILE_NAME));
         }
-        if (!CsvTotals.hasLabel(lastRow.cells)) {
+        if (hasTotalsRow != null && hasSum != CsvTotals.hasLabel(lastRow.cells)) {
             throw lastRow.createError(
-                    "the last row has the sum of the others, but no cell 'Total'; add that label, or set totalsRow to false in %s and filter the totals in the query"
+                    "the last row has the sum of the others but no cell 'Total', or the reverse; correct the row, or set totalsRow to false in %s and filter the totals in the query"
                             .formatted(TextOptions.DECLARATION_FILE_NAME));
         }
-        return true;
+        return hasSum;
     }
 
     @Override

@@ -38,6 +38,9 @@ class CsvTotalsTest extends TextTableFixture {
 
         writeFile("b.csv", "name,unit,amount\nAnn,kg,1\nBob,kg,2\n,,3\n");
         assertThatThrownBy(this::readRows).hasMessageContaining("no cell 'Total'");
+
+        writeFile("b.csv", "name,unit,amount\nAnn,kg,1\nBob,kg,2\nTotal,,4\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("or the reverse");
     }
 
     @Test
