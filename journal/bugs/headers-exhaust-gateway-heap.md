@@ -8,5 +8,6 @@
 - **Cost:** It extends an internal class of Jetty. Only `http.max-connections` bounds the sum of the smaller headers. The coordinators' ports have no budget.
 - **Test:** `GatewayPageMemoryIT.connectionsWithLargeHeadersStopNoGateway`.
 
-The first version charged an incomplete header only when its connection had to wait. On busy cores its test ran out of memory twice, since
-many threads read long headers at once. The parser now charges after each buffer.
+The first version charged an incomplete header only when its connection had to wait. On busy cores its test ran out of memory, and still did
+when the parser charged after each buffer. A heap histogram showed hundreds of closed connections beside as many waiting threads. An evicted
+connection now counts until its close callback has run.

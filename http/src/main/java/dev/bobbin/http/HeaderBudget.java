@@ -2,8 +2,10 @@ package dev.bobbin.http;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
@@ -39,6 +41,11 @@ final class HeaderBudget extends HttpConnectionFactory {
     private final SequencedMap<HttpConnection, Long> charges = new LinkedHashMap<>();
     private long usedBytes;
 
+    /** An evicted connection keeps its memory until its close callback has run, which can lag on busy cores. */
+    private final Map<HttpConnection, Long> closingCharges = new HashMap<>();
+
+    private long closingBytes;
+
     HeaderBudget(HttpConfiguration configuration, long maxBytes) {
         super(configuration);
         this.maxBytes = maxBytes;
@@ -54,17 +61,15 @@ final class HeaderBudget extends HttpConnectionFactory {
     private boolean tryCharge(HttpConnection connection, long sizeBytes) {
         List<HttpConnection> evicted = new ArrayList<>();
         synchronized (this) {
-            if (!connection.getEndPoint().isOpen()) {
+            if (!connection.getEndPoint().isOpen() || closingCharges.containsKey(connection)) {
                 return false;
             }
             long previousBytes = charges.getOrDefault(connection, 0L);
             long chargeBytes = Math.max(sizeBytes, previousBytes);
-            long excessBytes = usedBytes
-                    - previousBytes
-                    + chargeBytes
-                    - (chargeBytes > LARGE_CHARGE_BYTES ? maxBytes / 2 : maxBytes);
+            long limitBytes = chargeBytes > LARGE_CHARGE_BYTES ? maxBytes / 2 : maxBytes;
+            long excessBytes = usedBytes - previousBytes + chargeBytes - limitBytes;
             for (var entry : charges.entrySet()) {
-                if (excessBytes <= 0) {
+                if (excessBytes <= 0 || closingBytes > limitBytes) {
                     break;
                 }
                 if (!entry.getKey().equals(connection)
@@ -76,7 +81,12 @@ final class HeaderBudget extends HttpConnectionFactory {
             if (excessBytes > 0) {
                 return false;
             }
-            evicted.forEach(this::releaseCharge);
+            for (HttpConnection other : evicted) {
+                long evictedBytes = charges.getOrDefault(other, 0L);
+                releaseCharge(other);
+                closingCharges.put(other, evictedBytes);
+                closingBytes += evictedBytes;
+            }
             charges.putLast(connection, chargeBytes);
             usedBytes += chargeBytes - previousBytes;
         }
@@ -87,6 +97,8 @@ final class HeaderBudget extends HttpConnectionFactory {
     private synchronized void releaseCharge(HttpConnection connection) {
         Long chargeBytes = charges.remove(connection);
         usedBytes -= chargeBytes == null ? 0 : chargeBytes;
+        Long evictedBytes = closingCharges.remove(connection);
+        closingBytes -= evictedBytes == null ? 0 : evictedBytes;
     }
 
     private final class ChargedConnection extends HttpConnection {
