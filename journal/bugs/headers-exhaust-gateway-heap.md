@@ -8,6 +8,8 @@
 - **Cost:** It extends an internal class of Jetty. Only `http.max-connections` bounds the sum of the smaller headers. The coordinators' ports have no budget.
 - **Test:** `GatewayPageMemoryIT.connectionsWithLargeHeadersStopNoGateway`.
 
-The first version charged an incomplete header only when its connection had to wait. On busy cores its test ran out of memory, and still did
-when the parser charged after each buffer. A heap histogram showed hundreds of closed connections beside as many waiting threads. An evicted
-connection now counts until its close callback has run.
+**Still open.** On busy cores, the test's burst of 600 connections ran a 128 MB gateway out of memory in some runs, so the test is an
+intermittent expected failure. Heap histograms showed 110 MB of byte arrays, 498 connections and 588 virtual threads: closed connections
+seem to stay reachable, with their parsers' buffers, from threads that have not run yet. Two attempts failed and were undone: charging after
+each buffer (3 of 8 runs failed), and also counting an evicted connection until its close callback (5 of 12). Not tried: bounding the
+connections that parse a large header at one time.

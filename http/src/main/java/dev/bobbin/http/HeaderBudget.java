@@ -1,16 +1,11 @@
 package dev.bobbin.http;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
-import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
-import org.eclipse.jetty.http.HttpParser;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
@@ -18,6 +13,7 @@ import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.internal.HttpConnection;
+import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +37,6 @@ final class HeaderBudget extends HttpConnectionFactory {
     private final SequencedMap<HttpConnection, Long> charges = new LinkedHashMap<>();
     private long usedBytes;
 
-    /** An evicted connection keeps its memory until its close callback has run, which can lag on busy cores. */
-    private final Map<HttpConnection, Long> closingCharges = new HashMap<>();
-
-    private long closingBytes;
-
     HeaderBudget(HttpConfiguration configuration, long maxBytes) {
         super(configuration);
         this.maxBytes = maxBytes;
@@ -61,15 +52,17 @@ final class HeaderBudget extends HttpConnectionFactory {
     private boolean tryCharge(HttpConnection connection, long sizeBytes) {
         List<HttpConnection> evicted = new ArrayList<>();
         synchronized (this) {
-            if (!connection.getEndPoint().isOpen() || closingCharges.containsKey(connection)) {
+            if (!connection.getEndPoint().isOpen()) {
                 return false;
             }
             long previousBytes = charges.getOrDefault(connection, 0L);
             long chargeBytes = Math.max(sizeBytes, previousBytes);
-            long limitBytes = chargeBytes > LARGE_CHARGE_BYTES ? maxBytes / 2 : maxBytes;
-            long excessBytes = usedBytes - previousBytes + chargeBytes - limitBytes;
+            long excessBytes = usedBytes
+                    - previousBytes
+                    + chargeBytes
+                    - (chargeBytes > LARGE_CHARGE_BYTES ? maxBytes / 2 : maxBytes);
             for (var entry : charges.entrySet()) {
-                if (excessBytes <= 0 || closingBytes > limitBytes) {
+                if (excessBytes <= 0) {
                     break;
                 }
                 if (!entry.getKey().equals(connection)
@@ -81,12 +74,7 @@ final class HeaderBudget extends HttpConnectionFactory {
             if (excessBytes > 0) {
                 return false;
             }
-            for (HttpConnection other : evicted) {
-                long evictedBytes = charges.getOrDefault(other, 0L);
-                releaseCharge(other);
-                closingCharges.put(other, evictedBytes);
-                closingBytes += evictedBytes;
-            }
+            evicted.forEach(this::releaseCharge);
             charges.putLast(connection, chargeBytes);
             usedBytes += chargeBytes - previousBytes;
         }
@@ -97,8 +85,6 @@ final class HeaderBudget extends HttpConnectionFactory {
     private synchronized void releaseCharge(HttpConnection connection) {
         Long chargeBytes = charges.remove(connection);
         usedBytes -= chargeBytes == null ? 0 : chargeBytes;
-        Long evictedBytes = closingCharges.remove(connection);
-        closingBytes -= evictedBytes == null ? 0 : evictedBytes;
     }
 
     private final class ChargedConnection extends HttpConnection {
@@ -114,27 +100,13 @@ final class HeaderBudget extends HttpConnectionFactory {
             return sizeBytes <= UNCHARGED_BYTES || tryCharge(this, sizeBytes);
         }
 
-        /** Charges an incomplete header after each buffer, since many threads can read long ones at the same time. */
+        /** Charges an incomplete header before the connection waits for the rest of it. */
         @Override
-        protected HttpParser newHttpParser(HttpCompliance compliance) {
-            HttpParser standardParser = super.newHttpParser(compliance);
-            HttpParser parser =
-                    new HttpParser(
-                            (HttpParser.RequestHandler) standardParser.getHandler(),
-                            HeaderBudget.this.getHttpConfiguration().getRequestHeaderSize(),
-                            compliance) {
-                        @Override
-                        public boolean parseNext(ByteBuffer buffer) {
-                            boolean isComplete = super.parseNext(buffer);
-                            if (inHeaderState() && !updateCharge()) {
-                                getEndPoint().close();
-                            }
-                            return isComplete;
-                        }
-                    };
-            parser.setHeaderCacheSize(standardParser.getHeaderCacheSize());
-            parser.setHeaderCacheCaseSensitive(standardParser.isHeaderCacheCaseSensitive());
-            return parser;
+        public void fillInterested(Callback callback) {
+            if (!updateCharge()) {
+                getEndPoint().close();
+            }
+            super.fillInterested(callback);
         }
 
         @Override
