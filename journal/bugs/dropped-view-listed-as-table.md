@@ -4,4 +4,5 @@
 - **Symptom:** A view that was dropped during a listing had the type BASE TABLE.
 - **Cause:** The names and the kinds came from two listings of the views.
 - **Fix:** One listing gives both.
+- **Cost:** No format or protocol changed. Not timed.
 - **Test:** `MetadataListingTest.viewThatIsDroppedDuringTheListingIsNotATable`.

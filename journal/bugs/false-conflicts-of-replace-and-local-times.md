@@ -6,4 +6,5 @@
 - **Cause:** The replacement compared snapshot IDs, and the filter was dropped where the cast might not preserve order.
 - **Fix:** A chain of `replace` snapshots counts as the same rows. The filter is exact except for the local times between the two offsets.
   An IN list with an instant in that hour still prunes nothing.
+- **Cost:** No format or protocol changed. Not timed.
 - **Test:** `ConcurrentStatementTest`, `IcebergFiltersTest`.

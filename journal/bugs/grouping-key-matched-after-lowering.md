@@ -5,4 +5,5 @@
 - **Cause:** Keys were matched after lowering, where a cast can vanish, and a coercion or a part of BETWEEN can equal another key.
 - **Fix:** With grouping sets, `WrittenExpressions` records which expressions the query wrote. The others use their operands' keys, and an
   operator that changes nothing keeps an identity cast until the keys are matched.
+- **Cost:** No format or protocol changed. Not timed.
 - **Test:** `rewrites.test`.

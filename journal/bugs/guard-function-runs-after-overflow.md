@@ -5,4 +5,5 @@
 - **Cause:** The guard was ordered last, like a division.
 - **Fix:** Only conjuncts that need a guard go last. The others that can fail keep their written order, after the copies of deferred
   conditions.
+- **Cost:** Conjuncts that can fail are not ordered by cost. Not timed.
 - **Test:** `GuardedExpressionTest.functionThatCanFailGuardsOtherConditions`.

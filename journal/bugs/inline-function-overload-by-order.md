@@ -4,4 +4,5 @@
 - **Symptom:** With `(double)` declared before `(bigint)`, an integer argument was converted to double.
 - **Cause:** The first coercible overload was chosen.
 - **Fix:** The most specific one is chosen, and the call is AMBIGUOUS_FUNCTION_CALL if there is none.
+- **Cost:** A call without a most specific overload now fails.
 - **Test:** `rewrites.test`.

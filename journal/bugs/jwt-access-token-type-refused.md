@@ -4,4 +4,5 @@
 - **Symptom:** A valid JWT with `"typ": "at+jwt"` got status 401.
 - **Cause:** The library's default allows only `JWT` or no type.
 - **Fix:** The types of RFC 9068 are accepted too.
+- **Cost:** No format or protocol changed. Not timed.
 - **Test:** `GatewaySecurityTest.acceptsTheTypeOfAnAccessToken`.

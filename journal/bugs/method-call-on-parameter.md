@@ -4,4 +4,5 @@
 - **Symptom:** `tag -> tag.upper()` failed with FUNCTION_NOT_FOUND.
 - **Cause:** Only a column could be a receiver.
 - **Fix:** Lambda parameters and function variables can be too.
+- **Cost:** No format or protocol changed. Not timed.
 - **Test:** `rewrites.test`.

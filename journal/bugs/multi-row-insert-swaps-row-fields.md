@@ -6,4 +6,5 @@
 - **Fix:** `FieldOrderChecker` fails such a statement with `TYPE_MISMATCH`. The script was replaced by one that accepts this error, and
   still no swapped value.
 - **Failed attempt:** Reordering the rows before they are combined caused row-alignment-changes-conditions.
+- **Cost:** A statement that moved values between named fields now fails, and needs an explicit cast.
 - **Test:** `CombinedRowsTest.displacedFieldOfAnAssignedValueFails`.

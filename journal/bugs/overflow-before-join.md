@@ -7,4 +7,5 @@
 - **Failed attempt:** Treating exact arithmetic like a division passed the test, but it changed the plans of range joins such as `a < 9 -
   b`, which `StagePlanningTest` caught. It also cannot cover a key such as `a.id = b.id + 1` beside another key: deferring it makes the join
   quadratic, and TRY would hide a real overflow.
+- **Cost:** None, since nothing changed.
 - **Test:** `GuardedExpressionTest.overflowIsNotRaisedForARowThatAJoinDrops`, an expected failure.

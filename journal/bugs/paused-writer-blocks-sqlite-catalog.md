@@ -7,4 +7,5 @@
   instruction. Ignoring the lock lets the resumed process overwrite newer pages. Replacing the file with a copy loses the commits of other
   engines, which keep the old file open. A helper process or a log beside the database needs the same lock to publish the commit. PostgreSQL
   has a server that ends the transaction, and the type `iceberg` takes no lock.
+- **Cost:** None, since nothing changed.
 - **Test:** `KnownSqliteIssuesTest`, marked as expected to fail.

@@ -5,4 +5,5 @@
   draws.
 - **Cause:** The lowering repeated the operand.
 - **Fix:** The CASE operand, a VALUES row, the key of NEAREST and the nested rows of JSON_TABLE are evaluated once.
+- **Cost:** No format or protocol changed. Not timed.
 - **Test:** `rewrites.test`, for CASE and VALUES. The other two were found by reading, and have no test that fails without the fix.

@@ -4,4 +4,5 @@
 - **Symptom:** `WITH FUNCTION ... BEGIN ...; END SELECT ...` failed with `SYNTAX_ERROR`.
 - **Cause:** The splitter knew only literals and comments.
 - **Fix:** `FunctionBodyTracker` follows the blocks of an inline function.
+- **Cost:** No format or protocol changed. Not timed.
 - **Test:** `StatementSplitterTest.keepsAFunctionBodyInItsStatement`.

@@ -5,4 +5,5 @@
 - **Cause:** The cache used `Node.equals`, and looked for random calls only in the sub-query's own text.
 - **Fix:** `RandomCalls` searches the analyzed plan, and `SyntaxTrees.getStructure` compares all fields. JSON_TABLE identifies columns by
   canonical name.
+- **Cost:** Equal sub-queries with a random call each run. Not timed.
 - **Test:** `rewrites.test`, `writes/6-stored-types.test`.

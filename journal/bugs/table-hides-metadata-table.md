@@ -4,4 +4,5 @@
 - **Symptom:** A user who could only read `prices` could create `"prices$files"`, which takes precedence.
 - **Cause:** Only the new name was checked for write access.
 - **Fix:** The base table needs it too.
+- **Cost:** One more access check for such a name.
 - **Test:** `WriteAccessTest.metadataTableOfAReadOnlyTableCannotBeHidden`.

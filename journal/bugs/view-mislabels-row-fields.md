@@ -4,4 +4,5 @@
 - **Symptom:** After `DROP COLUMN amount.gross` and `ADD COLUMN amount.tax`, the view's `amount.net` was the tax.
 - **Cause:** The staleness check compared only top-level names.
 - **Fix:** `ViewAnalyzer.findResultType` requires the same field names at every level.
+- **Cost:** A view whose row fields were renamed is stale, and must be created again.
 - **Test:** `writes/6-stored-types.test`.
