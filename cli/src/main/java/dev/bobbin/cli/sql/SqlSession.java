@@ -9,8 +9,10 @@ import dev.bobbin.cli.support.RequestFailures;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import io.airlift.units.Duration;
 import io.trino.client.ClientSession;
+import io.trino.client.Column;
 import io.trino.client.QueryError;
 import io.trino.client.QueryStatusInfo;
+import io.trino.client.ResultRowsDecoder;
 import io.trino.client.StatementClient;
 import io.trino.client.StatementClientFactory;
 import java.net.URI;
@@ -18,7 +20,6 @@ import java.net.URLEncoder;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -75,9 +76,11 @@ public final class SqlSession {
             while (statement.isRunning()) {
                 QueryStatusInfo status = statement.currentStatusInfo();
                 listener.onProgress(status);
-                Iterator<List<Object>> rows = statement.currentRows().iterator();
-                while (decodeNextRow(rows)) {
-                    listener.onRow(status.getColumns(), new ArrayList<>(rows.next()));
+                List<Column> columns = status.getColumns();
+                if (columns != null) {
+                    new ResultRowsDecoder()
+                            .toRows(DecodableColumns.replaceNestedKeys(columns), statement.currentData())
+                            .forEach(row -> listener.onRow(columns, new ArrayList<>(row)));
                 }
                 advanceStatement(statement);
             }
@@ -125,16 +128,6 @@ public final class SqlSession {
             return StatementClientFactory.newStatementClient(client, session, sql, Optional.of(CAPABILITIES));
         } catch (RuntimeException e) {
             throw convertException(e);
-        }
-    }
-
-    private static boolean decodeNextRow(Iterator<?> rows) {
-        try {
-            return rows.hasNext();
-        } catch (IllegalArgumentException e) {
-            throw new CommandException(
-                    "The Trino client cannot decode a value (%s). It reads no map whose keys are rows, arrays or maps; select map_entries of such a map"
-                            .formatted(e.getMessage()));
         }
     }
 

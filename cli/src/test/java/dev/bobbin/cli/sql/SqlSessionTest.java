@@ -113,14 +113,14 @@ class SqlSessionTest {
     }
 
     @Test
-    void explainsAMapThatTheClientCannotDecode() {
+    void printsAMapWithArraysAsKeys() {
         resultWriter = response -> {
             response.setColumns(Json.MAPPER.readTree(MAP_COLUMNS));
             response.setRows("[[{\"[1]\": 2}]]".getBytes(UTF_8));
         };
-        assertThatThrownBy(() -> executeStatement(ResultPrinter.Format.CSV, new StringWriter()))
-                .isInstanceOf(CommandException.class)
-                .hasMessageContaining("map_entries");
+        StringWriter output = new StringWriter();
+        executeStatement(ResultPrinter.Format.CSV, output);
+        assertThat(output.toString()).startsWith("x\n{[1]=2}\n");
     }
 
     @Test
