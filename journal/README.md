@@ -2,6 +2,7 @@
 
 One file for each design decision: the problem, the options with their numbers, and what failed.
 [`bugs/`](bugs/) has one file for each bug: who found it, its cause, its fix, what that cost, and its test.
+[One table](cost-of-fixes.md) has the main costs.
 
 - [Finding slow operators with analyst queries](analyst-queries.md)
 - [The analyzer](analyzer.md)

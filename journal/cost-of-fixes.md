@@ -1,0 +1,30 @@
+# What the fixes since 0.2.0 cost
+
+Each file in [bugs/](bugs/) has its own cost. This table has those that a user or an operator can notice. A cost without a time was not
+timed by itself.
+
+| Kind | Cost | Bug |
+|---|---|---|
+| Speed | A relation that chooses among ties is saved instead of computed twice: 1.01 times the overnight suite's time | [Measurement](bugs/cost-of-computing-relations-once.md) |
+| Speed | Each query waits for one sync on a spool node, and a write or a result of several pages for two | [log-tail-lost-with-spool-nodes](bugs/log-tail-lost-with-spool-nodes.md) |
+| Speed | The last response of each query waits for one more commit of the log | [drain-forgets-readers](bugs/drain-forgets-readers.md) |
+| Speed | Each spool node reads up to 10 MB/s of retained results | [k7-retained-result-not-scrubbed](bugs/k7-retained-result-not-scrubbed.md) |
+| Speed | A commit checks each written file, and makes one more durable write | [unmounted-worker-loses-insert](bugs/unmounted-worker-loses-insert.md), [metadata-of-killed-commit-stays](bugs/metadata-of-killed-commit-stays.md) |
+| Speed | A drop, an expiry and an orphan removal list every Iceberg catalog | [drop-deletes-table-of-another-catalog](bugs/drop-deletes-table-of-another-catalog.md) |
+| Speed | A condition that can fail runs up to three times, and is not ordered by cost | [failing-condition-before-subquery](bugs/failing-condition-before-subquery.md) |
+| Speed | Joins on a bucketed text column shuffle their rows | [bucket-join-misses-ill-formed-keys](bugs/bucket-join-misses-ill-formed-keys.md) |
+| Speed | No row groups are skipped in files of unverified Parquet writers | [parquet-bounds-of-unverified-writers](bugs/parquet-bounds-of-unverified-writers.md) |
+| Speed | Each local directory is read twice | [listing-omits-moved-file](bugs/listing-omits-moved-file.md) |
+| Speed | A write to a gateway's SQLite store syncs two files | [corrupt-gateway-store](bugs/corrupt-gateway-store.md) |
+| Speed | Each snapshot of the log is written twice | [snapshot-exhausts-all-coordinators](bugs/snapshot-exhausts-all-coordinators.md) |
+| Availability | A write does not commit while no gateway reaches the leader | [k1-write-commits-after-cancel](bugs/k1-write-commits-after-cancel.md) |
+| Availability | A drain waits for unread results, for up to 24 hours | [drain-forgets-readers](bugs/drain-forgets-readers.md) |
+| Availability | No file is deleted while an Iceberg catalog is unavailable | [drop-deletes-table-of-another-catalog](bugs/drop-deletes-table-of-another-catalog.md) |
+| Availability | A copy of a warehouse at another path is refused | [restored-copy-deletes-original](bugs/restored-copy-deletes-original.md) |
+| Availability | A copied gateway store fails its waiting detached statements | [older-store-repeats-detached-write](bugs/older-store-repeats-detached-write.md) |
+| Availability | Two disks that diverged from a recovered log need the operator | [two-disks-from-before-a-recovery-need-the-operator](bugs/two-disks-from-before-a-recovery-need-the-operator.md) |
+| Availability | Statements, plans and pages are refused or wait above a share of the heap | [result-columns-fill-all-coordinators](bugs/result-columns-fill-all-coordinators.md), [large-row-stops-gateway](bugs/large-row-stops-gateway.md) |
+| Availability | Ambiguous CSV files and row assignments are refused | [csv-extra-cell-shifts-values](bugs/csv-extra-cell-shifts-values.md), [view-swaps-row-fields](bugs/view-swaps-row-fields.md) |
+| Format | `log`, `plan`, `worker-control`, `spool-control`, `spool-storage` and `aggregate-state` go from 3 to 4, so the upgrade is a drain | Many |
+| Format | The gateway store migrates from 5 to 6, which 0.2.0 refuses | [detached-lost-in-gateway-queue](bugs/detached-lost-in-gateway-queue.md) |
+| Format | A JDBC catalog has the table `bobbin_origins`, which 0.2.0 ignores. The catalog ledger stays at 2 | [copied-database-deletes-original](bugs/copied-database-deletes-original.md) |
