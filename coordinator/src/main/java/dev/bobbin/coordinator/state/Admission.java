@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param analyze whether the query returns the statistics of its run instead of its rows
  * @param readsHiddenRows whether the query reads a table that its user may read only through a view
  * @param queryInputs an encoded {@code QueryInputs}: the split lists and the planning limits. Empty once the query ends.
- * @param change what the files of the last stage are committed as, or null if that stage writes the result
+ * @param change what the files of the last stage are committed as, or null if that stage writes the result or the query has ended
  * @param reservedBytes the spool space reserved for both replicas of the query's estimated peak
  * @param estimatedInputBytes the size of all splits
  */
@@ -23,8 +23,7 @@ public record Admission(
         byte[] queryInputs,
         long reservedBytes,
         long estimatedInputBytes) {
-    Admission withoutQueryInputs() {
-        return new Admission(
-                columns, analyze, readsHiddenRows, change, new byte[0], reservedBytes, estimatedInputBytes);
+    Admission withoutPlan() {
+        return new Admission(columns, analyze, readsHiddenRows, null, new byte[0], reservedBytes, estimatedInputBytes);
     }
 }

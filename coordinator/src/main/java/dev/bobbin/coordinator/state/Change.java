@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.state;
 
 import dev.bobbin.plan.PlannedChange;
+import dev.bobbin.plan.node.ChangeHandle;
 import java.util.List;
 
 /**
@@ -20,6 +21,18 @@ public record Change(PlannedChange plan, Phase phase, List<byte[]> files, long p
         /** The query has ended, and files may be left to delete. */
         ENDED,
         CLEANED_UP
+    }
+
+    /** Drops the files and the catalog's payload, which nothing reads after the clean-up. */
+    Change afterCleanUp() {
+        ChangeHandle handle = plan.handle();
+        ChangeHandle emptyHandle =
+                new ChangeHandle(handle.catalog(), handle.target(), handle.idempotencyKey(), new byte[0]);
+        return new Change(
+                new PlannedChange(emptyHandle, plan.updateType(), plan.countsRows()),
+                Phase.CLEANED_UP,
+                List.of(),
+                preparedEpochMillis);
     }
 
     Change withPhase(Phase newPhase, boolean keepFiles) {

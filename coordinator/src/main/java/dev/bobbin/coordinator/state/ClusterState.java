@@ -13,6 +13,7 @@ import dev.bobbin.coordinator.state.LogRecord.CommitPermitted;
 import dev.bobbin.coordinator.state.LogRecord.DrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.HistoryDropped;
 import dev.bobbin.coordinator.state.LogRecord.LeaderElected;
+import dev.bobbin.coordinator.state.LogRecord.PlanAccepted;
 import dev.bobbin.coordinator.state.LogRecord.QueryExpired;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.coordinator.state.LogRecord.QueryFinished;
@@ -31,6 +32,7 @@ import dev.bobbin.coordinator.state.LogRecord.SpoolNodeRegistered;
 import dev.bobbin.coordinator.state.LogRecord.StageReleased;
 import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
 import dev.bobbin.coordinator.state.LogRecord.TaskCommitted;
+import dev.bobbin.coordinator.state.LogRecord.TextDropped;
 import dev.bobbin.coordinator.state.LogRecord.TrialPassed;
 import dev.bobbin.coordinator.state.LogRecord.TrialStarted;
 import dev.bobbin.coordinator.state.LogRecord.WinnerAbsent;
@@ -299,6 +301,7 @@ public final class ClusterState {
             case QueryStarted(QueryId queryId) -> findQuery(queryId).ifPresent(query -> query.start(epochMillis));
             case ClientIdle idle ->
                 findQuery(idle.queryId()).ifPresent(query -> query.setClientIdleMillis(idle.idleMillis()));
+            case PlanAccepted accepted -> findQuery(accepted.queryId()).ifPresent(query -> query.acceptPlan(accepted));
             case StepPlanned step ->
                 findQuery(step.queryId()).ifPresent(query -> query.addStep(step, epochMillis, effects));
             case QueryFinished finished ->
@@ -322,6 +325,7 @@ public final class ClusterState {
                         .ifPresent(query -> query.closeReader(closed.readerId(), closed.fullyRead()));
             case HistoryDropped(QueryId queryId) ->
                 findQuery(queryId).filter(Query::hasEnded).ifPresent(this::dropHistory);
+            case TextDropped(QueryId queryId) -> findQuery(queryId).ifPresent(Query::dropText);
             case QueryExpired(QueryId queryId) ->
                 findQuery(queryId).filter(Query::canExpire).ifPresent(query -> expireQuery(query, effects));
             case TaskCommitted(AttemptSummary attempt, SavedObject output) ->

@@ -112,6 +112,11 @@ public final class HeapSizes {
                 stage -> estimateText(stage.getPlan().description()) + (stage.isNeeded() ? 0 : estimateTasks(stage)));
     }
 
+    /** Returns what a {@link LogRecord.TextDropped} of the ended query frees. */
+    public static long estimateDroppableText(Query query) {
+        return estimateRegistration(query.getRegistration()) - estimateRegistration(query.getTruncatedRegistration());
+    }
+
     /** Returns the size of a stage once each of its tasks has run. */
     static long estimateStage(StagePlan plan) {
         return STAGE_BYTES

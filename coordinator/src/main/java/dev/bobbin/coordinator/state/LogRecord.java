@@ -92,6 +92,9 @@ public sealed interface LogRecord {
     /** Sets the part of {@code query.client-timeout} that has passed for the next leader. */
     record ClientIdle(QueryId queryId, long idleMillis) implements QueryRecord {}
 
+    /** The first step fits the memory quotas. A new leader reserves these sizes for it until it has planned the query again. */
+    record PlanAccepted(QueryId queryId, long statementBytes, long planBytes) implements QueryRecord {}
+
     /**
      * The next stages of a query. It applies only if it is the query's next step and was planned from the present winners.
      *
@@ -142,6 +145,9 @@ public sealed interface LogRecord {
 
     /** Drops the stage descriptions and the attempts of an ended query. Its result stays. */
     record HistoryDropped(QueryId queryId) implements QueryRecord {}
+
+    /** Truncates the SQL text of an ended query, and drops its prepared statements. Its pages and its error stay. */
+    record TextDropped(QueryId queryId) implements QueryRecord {}
 
     /** Removes an ended query, unless its change awaits clean-up. */
     record QueryExpired(QueryId queryId) implements QueryRecord {}

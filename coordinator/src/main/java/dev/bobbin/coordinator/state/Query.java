@@ -8,14 +8,17 @@ import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.QueryResult;
 import dev.bobbin.coordinator.state.LogRecord.ChangePrepared;
 import dev.bobbin.coordinator.state.LogRecord.CommitFailed;
+import dev.bobbin.coordinator.state.LogRecord.PlanAccepted;
 import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
 import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.Redaction;
+import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
+import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.spool.SavedObject;
 import java.util.ArrayList;
@@ -55,6 +58,7 @@ public final class Query {
             long stepsSinceCreationMillis,
             long stepsSinceAdmissionMillis,
             long clientIdleMillis,
+            @Nullable PlanAccepted acceptedPlan,
             @Nullable Admission admission,
             Step step,
             List<StageState.Snapshot> stages,
@@ -65,16 +69,18 @@ public final class Query {
             Delivery delivery,
             @Nullable Failure resultReleaseReason) {}
 
+    private static final int RETAINED_SQL_LENGTH = 256;
     private static final Step NO_STEP = new Step(-1, 0, null, List.of(), new byte[0], List.of(), 0);
 
-    private final QueryRegistered registration;
     private final long createdEpochMillis;
     private final List<StageState> stages = new ArrayList<>();
+    private QueryRegistered registration;
     private long startedEpochMillis;
     private long admittedEpochMillis;
     private long stepsSinceCreationMillis;
     private long stepsSinceAdmissionMillis;
     private long clientIdleMillis;
+    private @Nullable PlanAccepted acceptedPlan;
     private @Nullable Admission admission;
     private Step step;
     private @Nullable Change change;
@@ -94,6 +100,7 @@ public final class Query {
                 0,
                 0,
                 null,
+                null,
                 NO_STEP,
                 List.of(),
                 null,
@@ -112,6 +119,7 @@ public final class Query {
         stepsSinceCreationMillis = snapshot.stepsSinceCreationMillis();
         stepsSinceAdmissionMillis = snapshot.stepsSinceAdmissionMillis();
         clientIdleMillis = snapshot.clientIdleMillis();
+        acceptedPlan = snapshot.acceptedPlan();
         admission = snapshot.admission();
         step = snapshot.step();
         change = snapshot.change();
@@ -140,6 +148,25 @@ public final class Query {
 
     public QueryRegistered getRegistration() {
         return registration;
+    }
+
+    /** Returns what {@link #dropText} keeps. The last page of a PREPARE depends on the session's other prepared statements. */
+    QueryRegistered getTruncatedRegistration() {
+        QueryResult result = outcome == null ? null : outcome.result();
+        boolean isPrepare = result != null && result.sessionUpdate() instanceof SessionUpdate.Prepare;
+        return new QueryRegistered(
+                getId(),
+                registration.slugKey(),
+                Texts.truncate(registration.sql(), RETAINED_SQL_LENGTH, "..."),
+                isPrepare ? registration.session() : registration.session().withoutPreparedStatements(),
+                registration.resourceGroup(),
+                registration.gatewayWaitMillis());
+    }
+
+    void dropText() {
+        if (hasEnded()) {
+            registration = getTruncatedRegistration();
+        }
     }
 
     public long getCreatedEpochMillis() {
@@ -185,6 +212,17 @@ public final class Query {
 
     void setClientIdleMillis(long idleMillis) {
         clientIdleMillis = idleMillis;
+    }
+
+    /** Returns the sizes of the first step while it awaits admission. */
+    public Optional<PlanAccepted> findAcceptedPlan() {
+        return Optional.ofNullable(acceptedPlan);
+    }
+
+    void acceptPlan(PlanAccepted accepted) {
+        if (admission == null && !hasEnded()) {
+            acceptedPlan = accepted;
+        }
     }
 
     public @Nullable Admission getAdmission() {
@@ -409,6 +447,7 @@ public final class Query {
         completeResumption();
         if (admission == null) {
             start(epochMillis);
+            acceptedPlan = null;
             admission = planned.admission();
             admittedEpochMillis = epochMillis;
             if (admission != null && admission.change() != null) {
@@ -472,7 +511,7 @@ public final class Query {
 
     void completeCleanUp() {
         if (change != null && needsCleanUp()) {
-            change = change.withPhase(Change.Phase.CLEANED_UP, false);
+            change = change.afterCleanUp();
         }
     }
 
@@ -554,6 +593,7 @@ public final class Query {
             return;
         }
         outcome = newOutcome;
+        acceptedPlan = null;
         effects.queries().add(this);
         QueryResult result = newOutcome.result();
         if (change != null) {
@@ -569,7 +609,7 @@ public final class Query {
         }
         step = new Step(
                 step.index(), step.firstStageId(), null, List.of(), new byte[0], List.of(), step.overflowCount());
-        admission = admission == null ? null : admission.withoutQueryInputs();
+        admission = admission == null ? null : admission.withoutPlan();
     }
 
     Snapshot createSnapshot() {
@@ -581,6 +621,7 @@ public final class Query {
                 stepsSinceCreationMillis,
                 stepsSinceAdmissionMillis,
                 clientIdleMillis,
+                acceptedPlan,
                 admission,
                 step,
                 stages.stream().map(StageState::createSnapshot).toList(),

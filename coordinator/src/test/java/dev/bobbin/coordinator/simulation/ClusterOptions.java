@@ -31,6 +31,7 @@ final class ClusterOptions {
     int maxCommitDelayMillis = 2;
     int maxCatalogDelayMillis = 2;
     long minPlanningMillis;
+    int sqlPaddingLength;
     /** The size of each task's encoded inputs, which is also the most that the simulated transport accepts. */
     int taskInputsBytes = 100;
     /** How often a catalog update is late, and how often its response is lost. Conflicts are a quarter as frequent. */

@@ -3,14 +3,18 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.api.QueryStatus;
+import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
+import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The bounds on what coordinators keep for a user, and that one user at a bound stops no other. */
 class CoordinatorMemoryTest {
@@ -19,25 +23,62 @@ class CoordinatorMemoryTest {
     private final ClusterOptions options = new ClusterOptions();
 
     @Test
-    void deliveredQueriesOfAUserAtTheLimitExpireEarly() {
+    void queriesOfAUserAtTheLimitStayForTheirWholeRetention() {
         options.properties.put("query.statement-memory", "256kB");
         SimulatedCluster cluster = SimulatedCluster.start(options);
-        SimulatedClient other = runQuery(cluster, SMALL_QUERY, "other");
-        SimulatedClient unread = cluster.submit(SMALL_QUERY, createSession("loader"));
-        unread.abandonsResult = true;
+        SimulatedClient failed = runQuery(
+                cluster,
+                QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withBehavior(Behavior.OVERSIZED_TASK)),
+                "loader");
         List<SimulatedClient> loop = IntStream.range(0, 80)
                 .mapToObj(_ -> runQuery(cluster, SMALL_QUERY, "loader"))
                 .toList();
         assertThat(loop.getLast().failure.message()).contains("query.statement-memory");
         assertThat(runQuery(cluster, SMALL_QUERY, "other").failure).isNull();
 
-        cluster.events.runFor(125_000);
-
-        assertThat(runQuery(cluster, SMALL_QUERY, "loader").failure).isNull();
+        cluster.events.runFor(14 * 60_000);
+        assertThat(cluster.getLeaderRequests().locatePage(loop.getFirst().queryId, 0))
+                .isCompleted();
         assertThat(cluster.getLeaderRequests().listQueries())
+                .filteredOn(status -> status.failure() != null)
                 .extracting(QueryStatus::queryId)
-                .contains(other.queryId, unread.queryId)
-                .doesNotContain(loop.getFirst().queryId);
+                .contains(failed.queryId);
+
+        cluster.events.runFor(2 * 60_000);
+        assertThat(runQuery(cluster, SMALL_QUERY, "loader").failure).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100000, 0", "0, 100000"})
+    void batchesOfTwiceTheQuotaSucceedAndKeepTheirPages(int sqlLength, int preparedLength) {
+        options.properties.put("query.statement-memory", "5MB");
+        options.sqlPaddingLength = sqlLength;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient other = runQuery(cluster, SMALL_QUERY, "other");
+        Map<String, String> prepared = Map.of("batch", "x".repeat(preparedLength));
+        Session session = new Session(
+                "loader", null, null, null, "UTC", "en", Map.of(), prepared, null, List.of(), List.of(), 0, 0);
+        for (int index = 0; index < 100; index++) {
+            cluster.runUntilDone(cluster.submit(SMALL_QUERY, session));
+            cluster.events.runFor(500);
+            if (index == 50) {
+                cluster.log.getLeader().crash(true);
+            }
+        }
+        cluster.events.runFor(14 * 60_000);
+
+        assertThat(cluster.clients).allSatisfy(client -> {
+            assertThat(client.failure).isNull();
+            assertThat(cluster.getLeaderRequests().locatePage(client.queryId, 0))
+                    .isCompleted();
+        });
+        assertThat(List.of(other, cluster.clients.getLast()))
+                .extracting(client -> cluster.getLeaderRequests()
+                        .getStatus(client.queryId)
+                        .join()
+                        .sql()
+                        .length())
+                .allMatch(length -> length > sqlLength);
     }
 
     @Test
@@ -101,7 +142,6 @@ class CoordinatorMemoryTest {
     }
 
     @Test
-    @ExpectedFailure("new-queries-displace-inherited-plans")
     void acceptedPlanSurvivesNewQueriesDuringAFailover(@TempDir Path directory) throws IOException {
         options.properties.put("query.plan-memory", "256kB");
         options.setResourceGroups(directory, "[{'name': 'default', 'maxRunningQueries': 1}]");

@@ -97,7 +97,7 @@ final class SimulatedCluster {
 
     /** @param gatewayWaitMillis if it is not null, the test must renew the commit lease as a gateway does */
     SimulatedClient submit(QuerySpec spec, Session session, Long gatewayWaitMillis) {
-        String sql = "query " + specsBySql.size();
+        String sql = "query " + specsBySql.size() + " ".repeat(options.sqlPaddingLength);
         specsBySql.put(sql, spec);
         clients.add(new SimulatedClient(this, spec, sql, session, gatewayWaitMillis));
         return clients.getLast();

@@ -44,6 +44,14 @@ public record Session(
     }
 
     public Session withProperties(Map<String, String> newProperties) {
+        return withMaps(newProperties, preparedStatements);
+    }
+
+    public Session withoutPreparedStatements() {
+        return withMaps(properties, Map.of());
+    }
+
+    private Session withMaps(Map<String, String> newProperties, Map<String, String> newPreparedStatements) {
         return new Session(
                 user,
                 source,
@@ -52,7 +60,7 @@ public record Session(
                 timeZone,
                 locale,
                 newProperties,
-                preparedStatements,
+                newPreparedStatements,
                 transactionId,
                 clientTags,
                 clientCapabilities,

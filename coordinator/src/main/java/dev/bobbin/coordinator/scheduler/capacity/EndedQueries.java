@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -90,23 +89,6 @@ public final class EndedQueries {
             boolean retained =
                     query.isDetached() && idleMillis < context.getSettings().detachedResultRetentionMillis();
             if (query.canExpire() && !retained) {
-                expireQuery(query);
-            }
-        }
-    }
-
-    /** Frees statement memory of {@code users}, with the idle timeouts of a spool shortage. Unread results and detached queries stay. */
-    public void expireDeliveredQueries(Set<String> users) {
-        if (users.isEmpty()) {
-            return;
-        }
-        for (Retention retention : listIdle(READ_RESULT_IDLE_MILLIS)) {
-            Query query = retention.query();
-            boolean delivered = query.hasFailed()
-                    ? context.getMillis() - retention.lastRequestMillis() >= UNREAD_RESULT_IDLE_MILLIS
-                    : query.getDelivery().fullyRead()
-                            && query.getDelivery().readerIds().isEmpty();
-            if (delivered && users.contains(QueryOwner.of(query).user()) && query.canExpire() && !query.isDetached()) {
                 expireQuery(query);
             }
         }

@@ -19,6 +19,7 @@ import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryDeadlines;
 import dev.bobbin.coordinator.scheduler.query.QueryResumer;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
+import dev.bobbin.coordinator.scheduler.query.RetainedTexts;
 import dev.bobbin.coordinator.scheduler.query.StatementQuota;
 import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
 import dev.bobbin.coordinator.scheduler.step.StatementStarter;
@@ -62,6 +63,7 @@ final class Leader {
     private final LiveQueries queries;
     private final StatementQuota statementQuota;
     private final HistoryQuota historyQuota;
+    private final RetainedTexts retainedTexts;
     private final WorkerPool workers;
     private final WorkerMonitor workerMonitor;
     private final SpoolManager spool;
@@ -97,6 +99,7 @@ final class Leader {
         queries = new LiveQueries(context);
         statementQuota = new StatementQuota(settings.statementMemoryBytes(), settings.planMemoryBytes());
         historyQuota = new HistoryQuota(context);
+        retainedTexts = new RetainedTexts(context, statementQuota);
         workers = new WorkerPool(context);
         spool = new SpoolManager(context, queries);
         endedQueries = new EndedQueries(context, spool);
@@ -157,6 +160,7 @@ final class Leader {
         for (Query query : effects.expiredQueries()) {
             statementQuota.removeQuery(query);
             historyQuota.removeQuery(query.getId());
+            retainedTexts.removeQuery(query);
         }
         if (!effects.reopenedStages().isEmpty()) {
             spool.onStageReopened();
@@ -219,7 +223,7 @@ final class Leader {
             queries.refreshGroups();
             deadlines.checkDeadlines(reporter.findOutageReason());
             endedQueries.expireQueries();
-            endedQueries.expireDeliveredQueries(statementQuota.listUsersNearLimit());
+            retainedTexts.dropExcessTexts();
             statementQuota.releaseCleanedUpFiles();
             quotas.enforceQuotas();
             shortages.failOversizedQueries();
@@ -244,6 +248,7 @@ final class Leader {
             endedQueries.onQueryChanged(query);
             statementQuota.updateQuery(query);
             historyQuota.updateQuery(query);
+            retainedTexts.addQuery(query);
         } else {
             QueryRun run = queries.refreshQuery(query);
             context.runForQuery(query.getId(), () -> refreshQuery(run));

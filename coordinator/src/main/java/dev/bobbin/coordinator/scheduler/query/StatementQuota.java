@@ -14,13 +14,11 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Bounds the heap that queries take in the replicated state. Every coordinator holds it, so without a bound one user's loop would
@@ -41,9 +39,8 @@ public final class StatementQuota {
 
     private final long maxQueryPlanBytes;
     private final Map<QueryId, Charge> charges = new HashMap<>();
-    private final Set<QueryId> inheritedQueryIds = new HashSet<>();
-    /** The ended queries whose file lists stay until their clean-up. */
-    private final Set<Query> queriesWithFiles = new LinkedHashSet<>();
+    /** The ended queries whose changes and file lists stay until their clean-up. */
+    private final Set<Query> queriesAwaitingCleanUp = new LinkedHashSet<>();
 
     public StatementQuota(long statementLimitBytes, long planLimitBytes) {
         statements = new UserQuota(statementLimitBytes);
@@ -70,7 +67,8 @@ public final class StatementQuota {
     public Optional<Failure> reserveRecord(Query query, LogRecord record) {
         String user = query.getRegistration().session().user();
         boolean admitted = query.getAdmission() != null;
-        long statementBytes = HeapSizes.estimateStatementGrowth(record);
+        long statementBytes = HeapSizes.estimateStatementGrowth(record)
+                - getReservation(query).statementBytes();
         if (statementBytes > MAX_UNCHECKED_BYTES
                 && !(admitted && record instanceof ChangePrepared)
                 && !statements.canAdd(user, statementBytes)) {
@@ -91,36 +89,39 @@ public final class StatementQuota {
         return Optional.empty();
     }
 
-    /** Charges what the query holds, and drops its reservations. Called for an inherited query, and for one that has ended. */
+    /** Charges what the log holds or reserves for the query. Called for an inherited query, and for one that has ended. */
     public void updateQuery(Query query) {
-        Charge charge = new Charge(HeapSizes.estimateStatement(query), HeapSizes.estimatePlan(query));
+        Charge reservation = getReservation(query);
+        Charge charge = new Charge(
+                HeapSizes.estimateStatement(query) + reservation.statementBytes(),
+                HeapSizes.estimatePlan(query) + reservation.planBytes());
         setCharge(query.getRegistration(), charge);
-        if (!query.hasEnded()) {
-            inheritedQueryIds.add(query.getId());
-        }
-        if (query.hasEnded() && charge.planBytes() > 0) {
-            queriesWithFiles.add(query);
+        if (query.needsCleanUp()) {
+            queriesAwaitingCleanUp.add(query);
         } else {
-            queriesWithFiles.remove(query);
+            queriesAwaitingCleanUp.remove(query);
         }
     }
 
     public void releaseCleanedUpFiles() {
-        queriesWithFiles.stream().filter(Query::canExpire).toList().forEach(this::updateQuery);
+        queriesAwaitingCleanUp.stream().filter(Query::canExpire).toList().forEach(this::updateQuery);
     }
 
     public void removeQuery(Query query) {
         setCharge(query.getRegistration(), NO_CHARGE);
         charges.remove(query.getId());
-        inheritedQueryIds.remove(query.getId());
-        queriesWithFiles.remove(query);
+        queriesAwaitingCleanUp.remove(query);
     }
 
-    /** Returns the users whose statements will soon be refused, unless some expire. */
-    public Set<String> listUsersNearLimit() {
-        return statements.getUsers().stream()
-                .filter(user -> statements.getUserBytes(user) > statements.getFreeBytes() / 4 * 3)
-                .collect(Collectors.toSet());
+    /** Returns the statement bytes that the user must release to hold only half of what is free; at most 0 if none. */
+    long getExcessBytes(String user) {
+        return (2 * statements.getUserBytes(user) - statements.getFreeBytes()) / 3;
+    }
+
+    private static Charge getReservation(Query query) {
+        return query.findAcceptedPlan()
+                .map(accepted -> new Charge(accepted.statementBytes(), accepted.planBytes()))
+                .orElse(NO_CHARGE);
     }
 
     /** A user may hold twice what stays free outside the reserved part, which is at most half of the quota. */
@@ -128,9 +129,11 @@ public final class StatementQuota {
         String user = query.getRegistration().session().user();
         long heldBytes = plans.getUserBytes(user);
         long availableBytes = (2 * (plans.getFreeBytes() - reservedPlanBytes) - heldBytes) / 3;
-        if (inheritedQueryIds.contains(query.getId())) {
-            // A new leader plans the queued queries in another order, so this limit must not depend on the order.
-            availableBytes = Math.min(maxQueryPlanBytes, plans.getFreeBytes() - reservedPlanBytes / 2);
+        long acceptedBytes = getReservation(query).planBytes();
+        if (acceptedBytes > 0) {
+            // The plan can have grown since an earlier leader accepted it, if its tables or the cluster have.
+            long spareBytes = Math.max(0, plans.getFreeBytes() - reservedPlanBytes / 2);
+            availableBytes = Math.max(acceptedBytes, Math.min(maxQueryPlanBytes, acceptedBytes + spareBytes));
         }
         return checkPlanSize(sizeBytes, availableBytes, "the user's unfinished queries", heldBytes);
     }

@@ -8,8 +8,10 @@ import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.query.StatementQuota;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
+import dev.bobbin.coordinator.state.HeapSizes;
 import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.ChangePrepared;
+import dev.bobbin.coordinator.state.LogRecord.PlanAccepted;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.coordinator.state.LogRecord.QueryFinished;
 import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
@@ -125,6 +127,13 @@ public final class StatementStarter {
     private Runnable reserveRecord(QueryRun run, LogRecord record, Runnable action) {
         Optional<Failure> refusal = quota.reserveRecord(run.getState(), record);
         if (refusal.isEmpty()) {
+            if (record instanceof StepPlanned) {
+                context.getLog()
+                        .appendDeferred(new PlanAccepted(
+                                run.getId(),
+                                HeapSizes.estimateStatementGrowth(record),
+                                HeapSizes.estimatePlanGrowth(record)));
+            }
             return action;
         }
         planning.forgetQuery(run.getId());
