@@ -22,7 +22,6 @@ import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.util.Optional;
-import java.util.function.Function;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 import tools.jackson.databind.node.ObjectNode;
@@ -31,6 +30,11 @@ import tools.jackson.databind.node.ObjectNode;
 public final class QueryApi {
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1000;
+
+    @FunctionalInterface
+    private interface StopRequest {
+        HttpReply sendTo(Cluster cluster, QueryId queryId) throws InterruptedException;
+    }
 
     private final ClusterRegistry clusters;
     private final QueryHistory history;
@@ -115,24 +119,30 @@ public final class QueryApi {
                 queryId,
                 principal,
                 Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + principal.user()),
-                target -> createRequest("POST", target + "/cancel", principal));
+                (cluster, target) -> ApiRoutes.forward(cluster, createRequest("POST", target + "/cancel", principal)));
     }
 
     HttpReply killQuery(QueryId queryId, Principal principal) throws InterruptedException {
-        HttpReply reply = stopQuery(
+        return stopQuery(
                 queryId,
                 principal,
                 Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Query was killed by " + principal.user()),
-                target -> createRequest("DELETE", target.value(), principal));
-        if (reply.status() == HttpStatus.NO_CONTENT_204 || reply.status() == HttpStatus.CONFLICT_409) {
-            clusters.find(queryId.getClusterId()).ifPresent(cluster -> cluster.recordKill(queryId));
+                (cluster, target) -> killInCluster(cluster, target, principal));
+    }
+
+    /** A refused kill gives up the result of a committed write, but not that of one that is still committing. */
+    private static HttpReply killInCluster(Cluster cluster, QueryId queryId, Principal principal)
+            throws InterruptedException {
+        boolean unfinished = cluster.getLiveQueries().isUnfinished(queryId);
+        HttpReply reply = ApiRoutes.forward(cluster, createRequest("DELETE", queryId.value(), principal));
+        if (reply.status() == HttpStatus.NO_CONTENT_204 || (reply.status() == HttpStatus.CONFLICT_409 && !unfinished)) {
+            cluster.recordKill(queryId);
         }
         return reply;
     }
 
     /** Only its cluster can tell whether a query that has left the queue, even just now, can still be stopped. */
-    private HttpReply stopQuery(
-            QueryId queryId, Principal principal, Failure failure, Function<QueryId, OutgoingRequest> requestFactory)
+    private HttpReply stopQuery(QueryId queryId, Principal principal, Failure failure, StopRequest request)
             throws InterruptedException {
         QueryId target = queryId;
         Optional<QueuedQueryHandle> queued =
@@ -147,9 +157,7 @@ public final class QueryApi {
             target = clusterQueryId.get();
         }
         Optional<Cluster> cluster = clusters.find(target.getClusterId());
-        return cluster.isPresent()
-                ? ApiRoutes.forward(cluster.get(), requestFactory.apply(target))
-                : createNotFoundReply(target);
+        return cluster.isPresent() ? request.sendTo(cluster.get(), target) : createNotFoundReply(target);
     }
 
     private Optional<QueryId> findClusterQueryId(QueryId queryId) {

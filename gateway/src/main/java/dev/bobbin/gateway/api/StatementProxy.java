@@ -178,9 +178,10 @@ public final class StatementProxy {
     /** A statement waits here for a short failover, which keeps it off the store, and otherwise goes to the queue. */
     private HttpReply submitStatement(ClientStatement statement, Deadline finalDeadline) throws InterruptedException {
         Deadline queueDeadline = Deadline.after(Comparators.min(holdTime, finalDeadline.getRemaining()));
+        long arrivalNanoTime = System.nanoTime();
         while (true) {
             try {
-                DispatchResult result = attemptDispatch(statement);
+                DispatchResult result = attemptDispatch(statement, arrivalNanoTime);
                 if (result instanceof DispatchResult.Answered answered) {
                     return relay(answered.reply());
                 }
@@ -199,7 +200,8 @@ public final class StatementProxy {
         }
     }
 
-    private DispatchResult attemptDispatch(ClientStatement statement) throws InterruptedException {
+    private DispatchResult attemptDispatch(ClientStatement statement, long arrivalNanoTime)
+            throws InterruptedException {
         Optional<QueryId> target = RuntimeProcedure.KILL_QUERY.findQueryId(
                 statement.sql(), statement.session().preparedStatements());
         if (target.isPresent()) {
@@ -211,6 +213,7 @@ public final class StatementProxy {
         if (attachedId.isPresent()) {
             return procedures.attachQuery(statement, attachedId.get());
         }
+        queue.awaitRefresh(arrivalNanoTime);
         StatementRoute route = dispatcher.selectRoute(statement);
         if (queue.hasPrecedingQueryOfLimitedUser(route)
                 || (settings.isStoreAvailable() && queue.hasPrecedingQuery(route))) {

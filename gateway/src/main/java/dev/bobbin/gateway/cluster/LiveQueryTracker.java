@@ -7,9 +7,11 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,10 @@ public final class LiveQueryTracker {
 
     @GuardedBy("this")
     private final Map<QueryId, LocalChange> localChanges = new HashMap<>();
+
+    /** The queries of the latest listing that are not live. */
+    @GuardedBy("this")
+    private final Set<QueryId> endedIds = new HashSet<>();
 
     /** The elapsed time of a query includes its wait in the gateway, so it does not show that a registration is recent. */
     private final Cache<QueryId, Boolean> recentRegistrations = Caffeine.newBuilder()
@@ -51,6 +57,15 @@ public final class LiveQueryTracker {
         localChanges.put(query.queryId(), new LocalChange(query, System.nanoTime()));
     }
 
+    /** Adds another gateway's recent registration, unless a listing or a relayed response has shown a later state. */
+    public synchronized void addIfUnknown(QuerySummary query) {
+        QueryId queryId = query.queryId();
+        recentRegistrations.put(queryId, true);
+        if (!queries.containsKey(queryId) && !localChanges.containsKey(queryId) && !endedIds.contains(queryId)) {
+            add(query);
+        }
+    }
+
     public synchronized void remove(QueryId queryId) {
         queries.remove(queryId);
         blockedStarts.invalidate(queryId);
@@ -59,9 +74,12 @@ public final class LiveQueryTracker {
 
     synchronized void replaceAll(List<QuerySummary> listing, long requestNanoTime) {
         queries.clear();
+        endedIds.clear();
         for (QuerySummary query : listing) {
             if (query.isLive()) {
                 queries.put(query.queryId(), query);
+            } else {
+                endedIds.add(query.queryId());
             }
         }
         localChanges.values().removeIf(change -> change.nanoTime() - requestNanoTime < 0);
@@ -116,6 +134,11 @@ public final class LiveQueryTracker {
 
     public synchronized boolean contains(QueryId queryId) {
         return queries.containsKey(queryId);
+    }
+
+    public synchronized boolean isUnfinished(QueryId queryId) {
+        QuerySummary query = queries.get(queryId);
+        return query != null && !query.hasEnded();
     }
 
     public synchronized List<QuerySummary> getAll() {

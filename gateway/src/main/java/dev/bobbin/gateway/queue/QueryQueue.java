@@ -3,6 +3,8 @@ package dev.bobbin.gateway.queue;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
@@ -31,15 +33,14 @@ import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.StatementResponse;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,8 @@ public final class QueryQueue implements AutoCloseable {
     private static final Duration OUTCOME_RETENTION = Duration.ofMinutes(15);
     private static final Duration CLEANUP_INTERVAL = Duration.ofMinutes(1);
     private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
+    /** Time for a query that has left the queue to appear as started in its cluster's listing. */
+    private static final Duration ADOPTION_WINDOW = Duration.ofSeconds(5);
     /** Time for every gateway to reconnect to the store after an outage, and to apply its deferred cancellations. */
     private static final Duration START_DELAY_AFTER_OUTAGE = Duration.ofSeconds(10);
 
@@ -76,6 +79,9 @@ public final class QueryQueue implements AutoCloseable {
     private final DeferredRequests deferredRequests;
     private final ResolvedQueries resolvedQueries;
     private final Map<QueryId, Entry> entries = new ConcurrentHashMap<>();
+    private final Cache<QueryId, Boolean> knownOutcomeIds =
+            Caffeine.newBuilder().expireAfterAccess(CLEANUP_INTERVAL).build();
+    private final QueueRefresher refresher = new QueueRefresher(this::refreshEntries);
 
     private final PeriodicTask dispatchTask;
     private Deadline nextCleanup = Deadline.after(CLEANUP_INTERVAL);
@@ -120,6 +126,37 @@ public final class QueryQueue implements AutoCloseable {
         trackQuery(query).waitReason().set(waitReason);
         dispatchTask.trigger();
         return query.createWaitResponse(waitReason).continueAt(query.getPollUri());
+    }
+
+    /** Reads the queries that other gateways have queued or dispatched before {@code arrivalNanoTime}, unless the store fails. */
+    public void awaitRefresh(long arrivalNanoTime) throws InterruptedException {
+        refresher.awaitRefresh(arrivalNanoTime, storeOutage != null);
+    }
+
+    private void refreshEntries() {
+        forEachUnresolved(store.listWaiting(), this::trackQuery);
+        adoptRecentOutcomes();
+    }
+
+    /** Another gateway can queue and dispatch a query between two listings of the waiting ones, so this must follow each listing. */
+    private void adoptRecentOutcomes() {
+        forEachUnresolved(
+                store.listResolvedSince(System.currentTimeMillis() - ADOPTION_WINDOW.toMillis()), this::adoptOutcome);
+    }
+
+    /** Passes each query whose outcome this gateway has not seen to {@code action}. */
+    private void forEachUnresolved(List<QueryId> queryIds, Consumer<QueuedQueryHandle> action) {
+        for (QueryId queryId : queryIds) {
+            try {
+                if (knownOutcomeIds.getIfPresent(queryId) == null) {
+                    find(queryId).ifPresent(action);
+                }
+            } catch (StoreUnavailableException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                LOG.debug("Skipping the undecodable query {}", queryId, e);
+            }
+        }
     }
 
     /**
@@ -314,6 +351,7 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     private void untrackQuery(QueryId queryId) {
+        knownOutcomeIds.put(queryId, true);
         Entry entry = entries.remove(queryId);
         if (entry != null) {
             entry.resolved().countDown();
@@ -360,10 +398,11 @@ public final class QueryQueue implements AutoCloseable {
 
     private void dispatchAll() throws InterruptedException {
         store.forEachRestoredStart(this::failRestoredQuery);
-        Set<QueryId> resolvedElsewhere = new HashSet<>(entries.keySet());
+        Map<QueryId, Entry> resolvedElsewhere = new HashMap<>(entries);
         List<QueryId> waiting = store.listWaiting();
         waiting.forEach(resolvedElsewhere::remove);
-        resolvedElsewhere.forEach(this::adoptOutcome);
+        resolvedElsewhere.values().forEach(entry -> adoptOutcome(entry.query()));
+        adoptRecentOutcomes();
         applyDeferredCancellations();
         startsDelayed = !startDeadline.hasPassed();
         startDetachedQueries();
@@ -417,7 +456,9 @@ public final class QueryQueue implements AutoCloseable {
             String clusterId = requireNonNullElse(route.requiredClusterId(), "");
             List<String> groupKey = List.of(route.group(), clusterId);
             List<String> userKey = List.of(route.group(), clusterId, route.user());
-            String earlierReason = waitReasons.getOrDefault(userKey, waitReasons.get(groupKey));
+            String earlierReason = route.kill()
+                    ? waitReasons.get(groupKey)
+                    : waitReasons.getOrDefault(userKey, waitReasons.get(groupKey));
             if (earlierReason == null && startsDelayed && query.detached()) {
                 earlierReason = "The gateways are applying the cancellations of an outage of their store";
             }
@@ -492,24 +533,21 @@ public final class QueryQueue implements AutoCloseable {
         } else {
             // If the cancellation fails, the registration expires unpolled.
             cancelRegistration(outcome);
-            adoptOutcome(query.queryId());
+            adoptOutcome(query);
         }
     }
 
     /** Counts a query that another gateway has dispatched toward the limits, before the cluster lists it. */
-    private void adoptOutcome(QueryId queryId) {
-        Entry entry = entries.get(queryId);
-        if (entry != null) {
-            QuerySummary summary = entry.query().summary();
-            Optional<QueueOutcome> outcome = store.findOutcome(queryId);
-            if (outcome.isPresent()) {
-                resolvedQueries.addIfDetached(entry.query());
-            }
-            outcome.map(QueueOutcome::clusterQueryId)
-                    .ifPresent(id -> clusters.find(id.getClusterId())
-                            .ifPresent(cluster -> cluster.getLiveQueries().add(summary.withQueryId(id))));
-            untrackQuery(queryId);
+    private void adoptOutcome(QueuedQueryHandle query) {
+        Optional<QueueOutcome> outcome = store.findOutcome(query.queryId());
+        outcome.map(QueueOutcome::clusterQueryId)
+                .ifPresent(id -> clusters.find(id.getClusterId())
+                        .ifPresent(cluster -> cluster.getLiveQueries()
+                                .addIfUnknown(query.summary().withQueryId(id))));
+        if (outcome.isPresent()) {
+            resolvedQueries.addIfDetached(query);
         }
+        untrackQuery(query.queryId());
     }
 
     private boolean failQuery(QueuedQueryHandle query, Failure failure) {

@@ -51,6 +51,13 @@ public final class QueueStore {
                 row -> new QueryId(row.getString(1)));
     }
 
+    List<QueryId> listResolvedSince(long epochMillis) {
+        return database.query(
+                "SELECT query_id FROM queued_query WHERE outcome_millis >= ?",
+                row -> new QueryId(row.getString(1)),
+                epochMillis);
+    }
+
     public Optional<QueuedQuery> find(QueryId queryId) {
         return database
                 .query(

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ public final class Dispatcher {
     public static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+    private static final int MAX_REGISTERED_KILL_COUNT = 10_000;
     private static final DispatchResult CLAIMED_ELSEWHERE =
             new DispatchResult.Deferred("Another gateway is registering the query", false);
 
@@ -55,6 +57,12 @@ public final class Dispatcher {
     /** The blocked starts whose leader has confirmed a heartbeat within the last second. */
     private final Cache<QueryId, Boolean> recentHeartbeats =
             Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
+
+    /** The calls of {@code kill_query} that this gateway has registered. A listing does not show the text of a prepared one. */
+    private final Cache<QueryId, Boolean> registeredKills = Caffeine.newBuilder()
+            .maximumSize(MAX_REGISTERED_KILL_COUNT)
+            .expireAfterWrite(Duration.ofHours(1))
+            .build();
 
     // Registrations in flight count toward the limits and the load.
     @GuardedBy("this")
@@ -106,7 +114,12 @@ public final class Dispatcher {
         Optional<String> requiredClusterId = Optional.ofNullable(route.requiredClusterId());
         if (route.kill()) {
             // A user at a limit must be able to kill a query.
-            return dispatchToOwner(requiredClusterId.orElseThrow(), claim);
+            DispatchResult result = dispatchToOwner(requiredClusterId.orElseThrow(), claim);
+            if (result instanceof DispatchResult.Answered(HttpReply reply)
+                    && reply.headers().contains(ProtocolHeaders.QUERY_ID)) {
+                registeredKills.put(new QueryId(reply.headers().get(ProtocolHeaders.QUERY_ID)), true);
+            }
+            return result;
         }
         String user = route.user();
         Optional<Integer> limit = settings.getRules().findUserLimit(user);
@@ -258,7 +271,11 @@ public final class Dispatcher {
                 || !settings.getRules().userLimits().isEmpty()) {
             var _ = cluster.awaitQueryCount();
         }
-        if (cluster.getLiveQueries().findUnpolled(queryId).isEmpty() || reserveStart(cluster, queryId)) {
+        if (cluster.getLiveQueries()
+                        .findUnpolled(queryId)
+                        .filter(query -> !isKill(query))
+                        .isEmpty()
+                || reserveStart(cluster, queryId)) {
             return true;
         }
         if (recentHeartbeats.getIfPresent(queryId) != null) {
@@ -275,6 +292,13 @@ public final class Dispatcher {
         }
         // Any other status comes from a release without this endpoint, or means that the leader refuses the start too.
         return reply.isPresent();
+    }
+
+    private boolean isKill(QuerySummary query) {
+        return registeredKills.getIfPresent(query.queryId()) != null
+                || RuntimeProcedure.KILL_QUERY
+                        .findQueryId(query.sql(), Map.of())
+                        .isPresent();
     }
 
     private synchronized boolean reserveStart(Cluster cluster, QueryId queryId) {

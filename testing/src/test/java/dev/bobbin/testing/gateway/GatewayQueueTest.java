@@ -9,6 +9,8 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.queue.QueueStore;
+import dev.bobbin.gateway.queue.QueuedQuery;
+import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.store.StoredJson;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import org.eclipse.jetty.http.HttpFields;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +91,99 @@ class GatewayQueueTest {
         deployment.getQuery(running).finish(Optional.empty());
         client.finish(running);
         Await.until(() -> !client.poll(late).has("error") && deployment.getQuery(late).started);
+    }
+
+    /** The claim of a third gateway keeps each statement waiting although a cluster has room for it. */
+    @Test
+    void aStatementWaitsBehindOneThatAnotherGatewayHasJustQueued() {
+        start(Map.of());
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            limitUsersToOneQuery();
+            for (int round = 0; round < 5; round++) {
+                QueuedQuery waiting = createQueuedQuery("user" + round);
+                database.update(
+                        "INSERT INTO queued_query (query_id, query_json, claim_expiry_millis) VALUES (?, ?, ?)",
+                        waiting.queryId().value(),
+                        StoredJson.encode(waiting),
+                        Long.MAX_VALUE);
+
+                String laterId = getId(client.withUser("user" + round).post("pages 1"));
+                assertThat(laterId).endsWith("_gateway");
+                client.getStatus("DELETE", "/api/v1/queries/" + laterId);
+                client.getStatus("DELETE", "/api/v1/queries/" + waiting.queryId());
+            }
+        }
+        assertThat(deployment.clusters).allMatch(cluster -> cluster.queries.isEmpty());
+    }
+
+    @Test
+    void aStatementWaitsBehindOneThatAnotherGatewayHasJustQueuedAndDispatched() {
+        start(Map.of());
+        RawClient leader =
+                new RawClient(deployment.clusters.getFirst().getUris().getFirst());
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            limitUsersToOneQuery();
+            for (int round = 0; round < 5; round++) {
+                String user = "user" + round;
+                QueuedQuery dispatched = createQueuedQuery(user);
+                JsonNode registration = leader.withUser(user).post("wait");
+                deployment.getQuery(registration).start();
+                database.update(
+                        "INSERT INTO queued_query (query_id, query_json, outcome_millis, outcome_json) VALUES (?, ?, ?, ?)",
+                        dispatched.queryId().value(),
+                        StoredJson.encode(dispatched),
+                        System.currentTimeMillis(),
+                        StoredJson.encode(new QueueOutcome(registration.toString(), new QueryId(getId(registration)))));
+
+                assertThat(getId(client.withUser(user).post("pages 1"))).endsWith("_gateway");
+            }
+        }
+    }
+
+    private QueuedQuery createQueuedQuery(String user) {
+        return new QueuedQuery(
+                new QueryId(user + "_gateway"),
+                "slug",
+                ClientStatement.create(
+                        "wait", client.server().toString(), HttpFields.build().add("X-Trino-User", user)));
+    }
+
+    @Test
+    void aLateFirstPollOfAKillIgnoresTheUserLimit() {
+        start(Map.of());
+        limitUsersToOneQuery();
+        RawClient other = deployment.startReadyGateway("second");
+        Await.until(() -> !getId(client.withUser(UUID.randomUUID().toString()).post("pages 1"))
+                .endsWith("_gateway"));
+        String targetId = getId(client.poll(client.post("wait")));
+        JsonNode directKill = client.post("CALL system.runtime.kill_query('" + targetId + "')");
+        JsonNode preparedKill = client.withHeader(
+                        "X-Trino-Prepared-Statement", "stop=CALL+system.runtime.kill_query(?)")
+                .post("EXECUTE stop USING '" + targetId + "'");
+        for (RawClient gateway : List.of(client, other)) {
+            Await.until(() ->
+                    gateway.getJson("/api/v1/queries?text=" + getId(preparedKill)).findValues("elapsedMillis").stream()
+                            .anyMatch(elapsed -> elapsed.asLong() > 5500));
+        }
+
+        other.poll(directKill);
+        client.poll(preparedKill);
+        assertThat(List.of(directKill, preparedKill)).allMatch(kill -> deployment.getQuery(kill).started);
+    }
+
+    @Test
+    void aKillThatWaitedForALeaderOvertakesAStatementAtTheUserLimit() {
+        start(Map.of());
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        String targetId = getId(client.poll(client.post("wait")));
+        limitUsersToOneQuery();
+        client.withHeader("X-Trino-Transaction-Id", targetId).post("pages 1");
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        JsonNode kill = client.post("CALL system.runtime.kill_query('" + targetId + "')");
+        assertThat(getId(kill)).endsWith("_gateway");
+        deployment.clusters.getFirst().setLeader(1);
+
+        Await.until(() -> getId(client.poll(kill)).endsWith("_c1"));
     }
 
     @Test

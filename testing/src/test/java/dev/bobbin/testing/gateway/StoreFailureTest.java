@@ -257,6 +257,21 @@ class StoreFailureTest {
     }
 
     @Test
+    @ExpectedFailure("statement-overtakes-through-another-gateway")
+    void aLimitedUserDoesNotOvertakeAWaitingQueryThatTheirGatewayCannotRead() throws SQLException {
+        RawClient first = deployment.startReadyGateway("first");
+        first.sendForJson("PUT", "/api/v1/routing-rules", "{\"userLimits\": [{\"maxLiveQueries\": 1}]}");
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        first.post("pages 1");
+        deployment.stopGateway("first");
+        deployment.clusters.getFirst().setLeader(1);
+        executeInStore("ALTER TABLE queued_query RENAME COLUMN position_number TO unreadable");
+
+        assertThat(RawClient.getId(deployment.startReadyGateway("second").post("pages 2")))
+                .endsWith("_gateway");
+    }
+
+    @Test
     void aPollOfAnUnloadedDetachedQueryStartsItAfterAnOutage() throws SQLException {
         JsonNode queued = enqueueDetachedQuery(deployment.startReadyGateway("first"));
         deployment.stopGateway("first");
