@@ -107,8 +107,11 @@ class StoreRepairTest {
 
         try (Database database = openDatabase()) {
             assertHasAcknowledgedRows(database);
+            // This read finds the damage, and is repeated after the repair.
+            assertThat(directory).isDirectoryNotContaining("glob:**/store.sqlite.corrupt-*");
             assertThat(queryStrings(database, READ_HISTORY))
                     .hasSizeBetween(HISTORY_ROW_COUNT - 5, HISTORY_ROW_COUNT - 1);
+            assertHasAcknowledgedRows(database);
         }
         assertThat(directory).isDirectoryContaining("glob:**/store.sqlite.corrupt-*");
     }

@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,10 +33,7 @@ class CopiedDatabaseTest extends CatalogFixture {
         Lakehouse copy = connectToCopy(location);
 
         copy.execute(copy.prepareDelete("t", Expression.TRUE));
-        Write expiry =
-                Write.of(copy.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1));
-        assertThat(copy.commit(expiry, Lakehouse.LEADER)).asString().contains("database is a copy");
-        copy.execute(expiry);
+        assertExpiryReportsACopy(copy);
         copy.execute(copy.prepareDrop("t"));
         copy.execute(Write.of(copy.catalog().beginDropView(Lakehouse.createKey(), "s", "v")));
 
@@ -94,10 +92,36 @@ class CopiedDatabaseTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
     }
 
+    @Test
+    void theOriginalWithANewLocationReportsKeptFilesUntilItsRowIsDeleted() throws Exception {
+        Lakehouse original = connect(root.resolve("catalog.db"), "other");
+        original.execute(original.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        assertThat(Lakehouse.listFiles(root.resolve("other"), ".parquet")).hasSize(1);
+        original.execute(original.prepareDrop("u"));
+        assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
+
+        original.execute(original.prepareDelete("t", Expression.TRUE));
+        assertExpiryReportsACopy(original);
+
+        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
+        original.execute(original.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+    }
+
+    private static void assertExpiryReportsACopy(Lakehouse copy) {
+        Write expiry =
+                Write.of(copy.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1));
+        assertThat(copy.commit(expiry, Lakehouse.LEADER)).asString().contains("database is a copy");
+        copy.execute(expiry);
+    }
+
     private void assertDropKeepsFiles(Lakehouse copy) throws IOException {
+        List<Path> files = Lakehouse.listFiles(warehouse, "");
+
         copy.execute(copy.prepareDrop("t"));
 
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+        assertThat(Lakehouse.listFiles(warehouse, "")).containsAll(files);
     }
 
     private void executeUpdate(String fileName, String sql) throws SQLException {

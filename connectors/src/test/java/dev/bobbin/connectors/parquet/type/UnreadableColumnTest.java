@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.Catalog;
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.Scans;
 import dev.bobbin.connectors.Table;
 import dev.bobbin.connectors.parquet.DuckDb;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.vector.BytesVector;
 import dev.bobbin.core.vector.Value;
@@ -57,8 +59,18 @@ class UnreadableColumnTest {
 
     @Test
     void endOfDayIsNotATime() throws IOException {
-        DuckDb.writeParquet(root.resolve("s/t/a.parquet"), "SELECT TIME '24:00:00' AS closing_time", "");
-        assertThatThrownBy(this::readRows).hasMessageContaining("86400000000 is not a time of day");
+        Path file = root.resolve("s/t/a.parquet");
+        DuckDb.writeParquet(file, "SELECT TIME '23:59:59.999999' AS last_time, TIME '24:00:00' AS closing_time", "");
+        assertThatThrownBy(this::readRows)
+                .hasMessageContainingAll(file.toString(), "86400000000 is not a time of day")
+                .matches(failure -> Failure.from(failure).hasCode(ConnectorErrorCode.FILE_SCHEMA_MISMATCH));
+
+        Value lastPicos = Value.of(86_399_999_999_000_000L);
+        Catalog catalog = Scans.createFilesCatalog(root);
+        assertThat(Scans.readRows(catalog, Scans.getTable(catalog, "s", "t"), "last_time"))
+                .containsExactly(List.of(lastPicos));
+        Files.writeString(file.resolveSibling("_schema.json"), "{\"columns\": {\"closing_time\": \"bigint\"}}");
+        assertThat(readRows().getFirst()).containsExactlyInAnyOrder(lastPicos, Value.of(86_400_000_000L));
     }
 
     @Test
