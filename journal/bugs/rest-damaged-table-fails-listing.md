@@ -12,4 +12,4 @@
   rejected: the guard would then delete the files of a registration during an outage.
 - **Cost:** With such a server, the first look at the damaged table in an hour takes about 3.5 minutes, also within a DROP, and each later
   one 3 s. The library repeats a request twice instead of five times; `outage-timeout` still applies.
-- **Test:** `RestInvalidMetadataTest`. `RestKnownIssuesTest` shows the open case.
+- **Test:** `RestInvalidMetadataTest`, and `RestDamagedFileTest` with the real backend. `RestKnownIssuesTest` shows the open case.

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Neither one waiting statement nor a fault of the store blocks the statements of other users. */
 class QueueIsolationTest {
-    private static final Duration TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_HEADER_BYTES = 16 << 10;
 
     @TempDir
@@ -114,7 +114,7 @@ class QueueIsolationTest {
             CompletableFuture<JsonNode> response = postAsync("alice");
             assertThat(response)
                     .as("the response to a statement that must wait")
-                    .succeedsWithin(Duration.ofSeconds(5));
+                    .succeedsWithin(TIMEOUT);
         }
     }
 

@@ -40,7 +40,7 @@ class HungPeerCatalogTest extends CatalogFixture {
 
             Future<CommitResult> expiry = client.submit(() -> lake.commit(prepareFullExpiry("t"), Lakehouse.LEADER));
             // One request to the peer takes 30 s to time out.
-            assertThat(expiry).succeedsWithin(Duration.ofSeconds(15)).asString().contains("Catalog peer failed");
+            assertThat(expiry).succeedsWithin(Duration.ofSeconds(5)).asString().contains("Catalog peer failed");
         }
     }
 }
