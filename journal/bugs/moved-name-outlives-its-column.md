@@ -1,13 +1,23 @@
-# A moved name still selected its field after another engine had reverted the move
+# A moved name still selected its field after another engine had reverted the move (partly open)
 
 - **Found by:** An independent tester of the Iceberg connector. A regression of [import-after-reused-name](import-after-reused-name.md).
 - **Symptom:** Bobbin renamed a column and reused its name. Another engine reverted both changes and imported a file. Bobbin read that
-  file's column as NULL, and `optimize` stored the NULL.
-- **Cause:** Only a change of the stored mapping ended a move, and the reversal changes nothing there.
-- **Fix:** `MovedName.findReversal` derives the reversal and its sequence number from the schemas of the table and its snapshots. Bobbin's
-  next change of the schema or expiry stores it. Still open: a file that was imported between the move and the reversal is read by the
-  stored mapping, as in 0.2.0 and other engines, if the snapshots that date it expire before Bobbin has stored the reversal.
-- **Failed attempts:** The first fix misread those files in format version 1, whose recent snapshots are now grouped by schema.
-  Failing the read in the open case was rejected, since an ordinary expiry would make the table unreadable.
-- **Cost:** A table whose moved name has left its field has its snapshots' summaries scanned for each statement.
-- **Test:** `SchemaHistoryTest.readsAFileThatIsImportedAfterAnotherEngineRevertedAMove` and `aRevertedMoveStillApplies*`.
+  file's column as NULL, and `optimize` stored the NULL. After that engine's expiry, a file from between the move and the reversal showed
+  the dropped column's values instead.
+- **Cause:** Only a change of the stored mapping ended a move, and the reversal changes nothing there. The first fix dated the reversal by
+  the snapshots, and took every file of an expired one to follow it.
+- **Fix:** `MovedName.findReversal` derives from the snapshots' schemas the range of sequence numbers in which the reversal lies. Bobbin's
+  next change of the schema or expiry stores it. A file in that range, or one whose moved name has left its field, is read by the schema in
+  the header of the manifest that its import wrote. If that manifest was rewritten, a file in the range is bound under both mappings, and a
+  column on which they disagree fails with FILE_SCHEMA_MISMATCH.
+- **Why the rest has no fix:** The other engine can also rename the column again, rewrite the manifests and expire the snapshots, all
+  before Bobbin stores the reversal. A reversal reuses an earlier schema ID, so the table then equals one in which the file was imported
+  during the move and the new column was merely dropped. That ordinary table must be read, with other values. Only earlier metadata files
+  differ, and a table lists just the last 100 by default, which writers may delete.
+- **Failed attempts:** The first fix misread those files in format version 1, whose recent snapshots are now grouped by schema. Failing
+  every read in the range was rejected, since an ordinary expiry would make the table unreadable. Searching the earlier metadata files was
+  not tried: it only delays the open case, for up to 100 reads in each statement.
+- **Cost:** A table whose moved name has left its field has its snapshots' summaries scanned for each statement, and its manifests parsed
+  once more. A split has one more list, which is usually empty. A file that cannot be dated is refused even if the earlier guess was right.
+- **Test:** `SchemaHistoryTest.aRevertedMoveStillApplies*`, `refusesOnlyTheColumnOfAFileWhoseImportCannotBeDated` and
+  `readsAFileWhoseManifestAloneShowsTheReversal`. `readsAFileOfAReversalThatHasLeftNoTrace` is expected to fail.

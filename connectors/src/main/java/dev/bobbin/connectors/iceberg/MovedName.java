@@ -3,12 +3,17 @@ package dev.bobbin.connectors.iceberg;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
@@ -22,19 +27,28 @@ import org.apache.iceberg.util.PropertyUtil;
 /**
  * A name that a table's name mapping gives to the field {@code mappedFieldId}, and that a change of the schema has given to the field
  * {@code fieldId}. It means the latter in files with a higher sequence number than {@code lastSequenceNumber}.
+ *
+ * @param lastUndatedNumber the files above {@code lastSequenceNumber} and up to this number may also precede the move, since the
+ *     snapshots that would date it have expired
  */
-public record MovedName(int mappedFieldId, int fieldId, String name, long lastSequenceNumber) {
+public record MovedName(int mappedFieldId, int fieldId, String name, long lastSequenceNumber, long lastUndatedNumber) {
+    public static MovedName of(int mappedFieldId, int fieldId, String name, long lastSequenceNumber) {
+        return new MovedName(mappedFieldId, fieldId, name, lastSequenceNumber, lastSequenceNumber);
+    }
+
     static MovedName parseText(String text) {
         List<String> parts = Splitter.on(',').limit(4).splitToList(text);
+        List<String> numbers = Splitter.on(':').splitToList(parts.get(2));
         return new MovedName(
                 Integer.parseInt(parts.get(0)),
                 Integer.parseInt(parts.get(1)),
                 parts.get(3),
-                Long.parseLong(parts.get(2)));
+                Long.parseLong(numbers.getFirst()),
+                Long.parseLong(numbers.getLast()));
     }
 
     String formatText() {
-        return mappedFieldId + "," + fieldId + "," + lastSequenceNumber + "," + name;
+        return mappedFieldId + "," + fieldId + "," + lastSequenceNumber + ":" + lastUndatedNumber + "," + name;
     }
 
     /** Returns the last of {@code moves}, which are oldest first, for each mapped name. */
@@ -49,32 +63,60 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
     }
 
     /**
-     * Returns the move with which another engine has given the name back to {@code mappedFieldId}. That leaves the mapping unchanged, so
-     * only the schemas of the table and its snapshots show it. It follows the last snapshot in which {@code fieldId} has the name.
+     * Returns the moves with which another engine has given the name back to {@code mappedFieldId}, if it has. That leaves the mapping
+     * unchanged, so only the schemas of the table and its snapshots show it. It lies between the last snapshot in which {@code fieldId}
+     * has the name and the next one that has not expired.
      *
      * @param groupNumbers see {@link NameHistory#parseSequenceNumbers}
+     * @param expiredGroupNumber that of the expired snapshots of format version 1, whose order is unknown
      */
-    Optional<MovedName> findReversal(TableMetadata table, Map<Long, Long> groupNumbers) {
-        if (!differsFromMapping() || hasName(table.schema(), fieldId)) {
-            return Optional.empty();
+    List<MovedName> findReversal(TableMetadata table, Map<Long, Long> groupNumbers, OptionalLong expiredGroupNumber) {
+        if (!mayBeReverted(table.schema())) {
+            return List.of();
         }
-        long lastMovedNumber = lastSequenceNumber;
-        long lastRevertedNumber = hasName(table.schema(), mappedFieldId) ? Long.MAX_VALUE : Long.MIN_VALUE;
+        NavigableMap<Long, Schema> schemas = new TreeMap<>();
         for (Snapshot snapshot : table.snapshots()) {
             Schema schema = table.schemasById().get(snapshot.schemaId());
-            if (schema == null || !hasAddedFiles(snapshot)) {
-                continue;
-            }
-            long number = groupNumbers.getOrDefault(snapshot.snapshotId(), snapshot.sequenceNumber());
-            if (hasName(schema, mappedFieldId)) {
-                lastRevertedNumber = Math.max(lastRevertedNumber, number);
-            } else if (hasName(schema, fieldId)) {
-                lastMovedNumber = Math.max(lastMovedNumber, number);
+            if (schema != null && (snapshot.sequenceNumber() > 0 || hasAddedFiles(snapshot))) {
+                schemas.put(groupNumbers.getOrDefault(snapshot.snapshotId(), snapshot.sequenceNumber()), schema);
             }
         }
-        return lastRevertedNumber > lastMovedNumber
-                ? Optional.of(new MovedName(mappedFieldId, mappedFieldId, name, lastMovedNumber))
-                : Optional.empty();
+        long lastMovedNumber = Maps.filterValues(schemas, schema -> hasName(schema, fieldId)).keySet().stream()
+                .reduce(lastSequenceNumber, Math::max);
+        NavigableMap<Long, Schema> laterSchemas = schemas.tailMap(lastMovedNumber, false);
+        if (!hasName(table.schema(), mappedFieldId)
+                && laterSchemas.values().stream().noneMatch(schema -> hasName(schema, mappedFieldId))) {
+            return List.of();
+        }
+        List<MovedName> moves = new ArrayList<>();
+        if (expiredGroupNumber.isPresent() && expiredGroupNumber.getAsLong() > lastSequenceNumber) {
+            long number = expiredGroupNumber.getAsLong();
+            moves.add(new MovedName(mappedFieldId, mappedFieldId, name, number - 1, number));
+            moves.add(of(mappedFieldId, fieldId, name, number));
+            lastMovedNumber = Math.max(lastMovedNumber, number);
+        }
+        // In format version 1, the table's last sequence number is that of future files too.
+        long lastNumber = table.formatVersion() == 1 ? lastMovedNumber : table.lastSequenceNumber();
+        moves.add(new MovedName(
+                mappedFieldId,
+                mappedFieldId,
+                name,
+                lastMovedNumber,
+                laterSchemas.isEmpty() ? lastNumber : laterSchemas.firstKey() - 1));
+        return moves;
+    }
+
+    /** Returns whether the name has left {@code fieldId}, after which it can return to {@code mappedFieldId} without a record. */
+    boolean mayBeReverted(Schema schema) {
+        return differsFromMapping() && !hasName(schema, fieldId);
+    }
+
+    /** Returns the move of this name to the field that has it in {@code schema}, if that is one of this move's two fields. */
+    Optional<MovedName> findMoveInSchema(Schema schema) {
+        return IntStream.of(fieldId, mappedFieldId)
+                .filter(id -> hasName(schema, id))
+                .mapToObj(id -> of(mappedFieldId, id, name, Long.MIN_VALUE))
+                .findFirst();
     }
 
     private boolean hasName(Schema schema, int id) {

@@ -8,12 +8,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.mapping.MappedFields;
 
 /**
@@ -31,24 +35,48 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
     private static final String SNAPSHOT_GROUP_PREFIX = "bobbin.snapshot-group.";
     private static final long FIRST_GROUP_NUMBER = Integer.MIN_VALUE;
 
-    /** Returns the stored history, followed by the moves that other engines have reverted since. */
+    /** In a group, it stands for all snapshots that are in no other group. It is never stored. */
+    private static final long OTHER_SNAPSHOTS_ID = Long.MIN_VALUE;
+
+    /** Returns the stored history, followed by the moves that other engines have reverted since. It reads no file. */
     public static NameHistory of(TableMetadata table) {
+        return addReversals(table, () -> Set.of(OTHER_SNAPSHOTS_ID));
+    }
+
+    /** Returns the history of {@link #of} in the form that can be stored, which has the IDs of the expired snapshots. */
+    public static NameHistory readStorableHistory(TableMetadata table, FileIO io) {
+        NameHistory stored = parseProperties(table);
+        return of(table).equals(stored)
+                ? stored
+                : addReversals(table, () -> ManifestEntries.readAddingSnapshotIds(table, io));
+    }
+
+    private static NameHistory addReversals(TableMetadata table, Supplier<Set<Long>> addingSnapshotIds) {
         NameHistory stored = parseProperties(table);
         if (stored.movedNames.isEmpty()) {
             return stored;
         }
-        NameHistory grouped = stored.groupRecentSnapshots(table);
+        List<MovedName> lastMoves = MovedName.selectLastMoves(stored.movedNames);
+        Set<Long> expiredIds = new HashSet<>();
+        if (lastMoves.stream().anyMatch(move -> move.lastSequenceNumber() < 0)) {
+            expiredIds.addAll(Sets.difference(
+                    addingSnapshotIds.get(), stored.parseSequenceNumbers().keySet()));
+            expiredIds.removeIf(id -> table.snapshot(id) != null);
+        }
+        NameHistory grouped = stored.groupRecentSnapshots(table, expiredIds);
         Map<Long, Long> groupNumbers = grouped.parseSequenceNumbers();
+        OptionalLong expiredGroupNumber = expiredIds.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(FIRST_GROUP_NUMBER + stored.snapshotGroups.size());
         List<MovedName> moves = new ArrayList<>(stored.movedNames);
-        MovedName.selectLastMoves(stored.movedNames)
-                .forEach(move -> move.findReversal(table, groupNumbers).ifPresent(moves::add));
+        lastMoves.forEach(move -> moves.addAll(move.findReversal(table, groupNumbers, expiredGroupNumber)));
         return moves.equals(stored.movedNames)
                 ? stored
                 : new NameHistory(stored.addedNames, List.copyOf(moves), grouped.snapshotGroups);
     }
 
-    /** Adds a group for each run of ungrouped snapshots of format version 1 that have the same schema. */
-    private NameHistory groupRecentSnapshots(TableMetadata table) {
+    /** Adds a group of {@code expiredIds}, and one for each run of ungrouped snapshots of format version 1 that have the same schema. */
+    private NameHistory groupRecentSnapshots(TableMetadata table, Set<Long> expiredIds) {
         Set<Long> groupedIds = parseSequenceNumbers().keySet();
         List<Set<Long>> groups = new ArrayList<>();
         Integer schemaId = null;
@@ -60,6 +88,9 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
                 }
                 groups.getLast().add(snapshot.snapshotId());
             }
+        }
+        if (!expiredIds.isEmpty()) {
+            groups.addFirst(expiredIds);
         }
         return new NameHistory(
                 addedNames,
@@ -76,9 +107,9 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
     }
 
     /** Returns {@code changed} with properties for the reversals that only the snapshots and schema of {@code base} show. */
-    public static TableMetadata recordReversals(TableMetadata base, TableMetadata changed) {
+    public static TableMetadata recordReversals(TableMetadata base, TableMetadata changed, FileIO io) {
         Map<String, String> properties = new HashMap<>();
-        of(base).addMovedNames(base, List.of(), properties);
+        readStorableHistory(base, io).addMovedNames(base, List.of(), properties);
         return TableMetadata.buildFrom(changed).setProperties(properties).build();
     }
 
@@ -91,16 +122,42 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
                 listValues(table, SNAPSHOT_GROUP_PREFIX));
     }
 
-    /** Returns the mapping for a file that has {@code sequenceNumber}. */
-    public MappedFields adjustMapping(MappedFields mapping, Schema schema, long sequenceNumber) {
-        return MovedName.moveNames(
-                MappedName.removeNames(
-                        mapping,
-                        addedNames.stream()
-                                .filter(name -> sequenceNumber <= name.lastSequenceNumber())
-                                .toList()),
-                selectMovesBefore(sequenceNumber),
-                schema);
+    /** Returns whether the mapping of a file that has {@code sequenceNumber} may depend on the table's schema at its import. */
+    public boolean needsImportSchema(Schema schema, long sequenceNumber) {
+        return MovedName.selectLastMoves(selectMovesBefore(sequenceNumber)).stream()
+                .anyMatch(move -> sequenceNumber <= move.lastUndatedNumber() || move.mayBeReverted(schema));
+    }
+
+    /** Returns the fields that the moved names had in {@code importSchema}, for a file that has {@code sequenceNumber}. */
+    public List<MovedName> listMovesAtImport(Schema importSchema, long sequenceNumber) {
+        return selectMovesBefore(sequenceNumber).stream()
+                .flatMap(move -> move.findMoveInSchema(importSchema).stream())
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Returns the mapping for a file that has {@code sequenceNumber}. If the file may precede or follow a move, it returns both.
+     *
+     * @param movesAtImport from {@link #listMovesAtImport}, or empty if the schema at the import is unknown
+     */
+    public List<MappedFields> listMappings(
+            MappedFields mapping, Schema schema, long sequenceNumber, List<MovedName> movesAtImport) {
+        MappedFields existingNames = MappedName.removeNames(
+                mapping,
+                addedNames.stream()
+                        .filter(name -> sequenceNumber <= name.lastSequenceNumber())
+                        .toList());
+        List<MovedName> certainMoves = movedNames.stream()
+                .filter(move -> sequenceNumber > move.lastUndatedNumber())
+                .toList();
+        return Stream.of(certainMoves, selectMovesBefore(sequenceNumber))
+                .distinct()
+                .map(moves -> MovedName.moveNames(
+                        existingNames,
+                        Stream.concat(moves.stream(), movesAtImport.stream()).toList(),
+                        schema))
+                .toList();
     }
 
     /**
@@ -115,21 +172,28 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
     }
 
     /**
-     * Narrows {@link #getIdsWithUnreliableMetrics()} to one file. A move does not affect a file that precedes it, or that has metrics
-     * under the name's new field which cannot be another column's.
+     * Returns the IDs of the fields whose metrics for one file may be another column's, or be stored under another field. A move does
+     * not affect a file that precedes it, or that has metrics under the name's new field which cannot be another column's.
      *
      * @param idsWithMetrics the fields for which the file's manifest entry has a value count
      */
     public Set<Integer> getIdsWithUnreliableMetrics(long sequenceNumber, Set<Integer> idsWithMetrics) {
         Set<Integer> reliableIds = Sets.difference(idsWithMetrics, getIdsWithUnreliableMetrics());
         return MovedName.selectLastMoves(selectMovesBefore(sequenceNumber)).stream()
-                .filter(move -> move.differsFromMapping() && !reliableIds.contains(move.fieldId()))
-                .map(MovedName::mappedFieldId)
+                .filter(move -> sequenceNumber <= move.lastUndatedNumber()
+                        || (move.differsFromMapping() && !reliableIds.contains(move.fieldId())))
+                .flatMap(move -> Stream.of(move.mappedFieldId(), move.fieldId()))
                 .collect(Collectors.toSet());
     }
 
+    /** Returns a function from the ID of a snapshot of format version 1 to the sequence number of the files that it has added. */
+    public LongUnaryOperator createSequenceNumberLookup() {
+        Map<Long, Long> numbers = parseSequenceNumbers();
+        return snapshotId -> numbers.getOrDefault(snapshotId, numbers.getOrDefault(OTHER_SNAPSHOTS_ID, 0L));
+    }
+
     /** Returns the sequence number of the files that each snapshot of a group has added. */
-    public Map<Long, Long> parseSequenceNumbers() {
+    Map<Long, Long> parseSequenceNumbers() {
         Map<Long, Long> numbers = new HashMap<>();
         for (int index = 0; index < snapshotGroups.size(); index++) {
             for (String id : Splitter.on(',').omitEmptyStrings().split(snapshotGroups.get(index))) {

@@ -43,7 +43,9 @@ public record ExpireSnapshots(TableIdentity table, String metadataLocation, long
                         base,
                         new UnfinishedExpiries(base, attempt.newFiles())
                                 .addExpiry(
-                                        NameHistory.recordReversals(base, expired), attempt.key(), metadataLocation));
+                                        NameHistory.recordReversals(base, expired, attempt.newFiles()),
+                                        attempt.key(),
+                                        metadataLocation));
     }
 
     @Override

@@ -13,13 +13,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.expressions.StrictMetricsEvaluator;
 
@@ -33,13 +37,18 @@ final class FileMatcher {
 
     private final SnapshotDescriptor snapshot;
     private final RowFilter filter;
+    private final SplitReader reader;
+    private final boolean readsFooters;
     private final ManifestScanner scanner;
     private final IcebergFilters filters;
     private final List<Conjunct> conjuncts;
 
-    FileMatcher(SnapshotDescriptor snapshot, RowFilter filter, SplitReader reader) {
+    /** @param readsFooters whether to read a file's footer if its manifest may have the metrics of other columns */
+    FileMatcher(SnapshotDescriptor snapshot, RowFilter filter, SplitReader reader, boolean readsFooters) {
+        this.readsFooters = readsFooters;
         this.snapshot = snapshot;
         this.filter = filter;
+        this.reader = reader;
         scanner = reader.createScanner(snapshot);
         filters = filter.createTranslator(snapshot.getSchema());
         conjuncts = Expressions.splitConjuncts(filter.predicate()).stream()
@@ -56,10 +65,17 @@ final class FileMatcher {
         scanner.forEachFile(inclusive, !filter.predicate().equals(Expression.TRUE), task -> {
             IntFunction<Optional<Value>> constants = getConstants(task);
             if (conjuncts.stream().allMatch(conjunct -> conjunct.pruner().mayMatch(constants))
-                    && scanner.mayMatchMetrics(task, inclusive)) {
+                    && mayMatchMetrics(task, inclusive)) {
                 consumer.accept(task);
             }
         });
+    }
+
+    /** Applies the predicates that the scanner ignores because of moved names. */
+    private boolean mayMatchMetrics(FileScanTask task, org.apache.iceberg.expressions.Expression inclusive) {
+        return snapshot.nameHistory().movedNames().isEmpty()
+                || listReliableMetrics(task, inclusive).stream()
+                        .anyMatch(new InclusiveMetricsEvaluator(task.spec().schema(), inclusive)::eval);
     }
 
     boolean matchesAllRows(FileScanTask task) {
@@ -77,7 +93,21 @@ final class FileMatcher {
                 new Evaluator(spec.partitionType(), Projections.strict(spec).project(conjunct.strict()));
         StrictMetricsEvaluator bounds = new StrictMetricsEvaluator(spec.schema(), conjunct.strict());
         return task -> partitions.eval(task.file().partition())
-                || (scanner.hasReliableMetrics(task, conjunct.strict()) && bounds.eval(task.file()));
+                || listReliableMetrics(task, conjunct.strict()).stream().allMatch(bounds::eval);
+    }
+
+    /** Describes the file of {@code task}, or each of its parts, with metrics that are right for the columns of {@code predicate}. */
+    private List<DataFile> listReliableMetrics(FileScanTask task, org.apache.iceberg.expressions.Expression predicate) {
+        if (snapshot.nameHistory().movedNames().isEmpty()) {
+            return List.of(task.file());
+        }
+        Set<Integer> fieldIds = Binder.boundReferences(task.spec().schema().asStruct(), List.of(predicate), true);
+        if (scanner.hasReliableMetrics(task.file(), fieldIds)) {
+            return List.of(task.file());
+        }
+        return readsFooters
+                ? reader.readRowGroupMetrics(snapshot, scanner, task, fieldIds)
+                : List.of(task.file().copyWithoutStats());
     }
 
     private IntFunction<Optional<Value>> getConstants(FileScanTask task) {

@@ -61,7 +61,7 @@ public record RewriteFiles(
     private static FileStates selectFiles(
             SnapshotDescriptor snapshot, int specId, RowFilter filter, long thresholdBytes, SplitReader reader) {
         Map<Integer, StructLikeMap<List<FileScanTask>>> partitionsBySpec = new HashMap<>();
-        new FileMatcher(snapshot, filter, reader).forEachCandidate(task -> {
+        new FileMatcher(snapshot, filter, reader, false).forEachCandidate(task -> {
             if (task.file().fileSizeInBytes() < thresholdBytes
                     || !task.deletes().isEmpty()) {
                 partitionsBySpec

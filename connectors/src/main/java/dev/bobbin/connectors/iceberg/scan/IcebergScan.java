@@ -15,6 +15,7 @@ import dev.bobbin.core.vector.BatchSource;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class IcebergScan implements BatchSource {
     IcebergScan(
             FileStorage storage,
             List<ParquetFooter.RowGroup> splitRowGroups,
-            FieldBinder binder,
+            Function<Types.NestedField, ColumnBinding> binder,
             DeleteLoader.DeletedRows deletedRows,
             SnapshotDescriptor snapshot,
             IcebergSplit split,
@@ -44,7 +45,7 @@ final class IcebergScan implements BatchSource {
         this.request = request;
         file = split.file();
         rowGroups = splitRowGroups.iterator();
-        request.columns().forEach(column -> bindings.add(binder.bind(snapshot.getField(column))));
+        request.columns().forEach(column -> bindings.add(binder.apply(snapshot.getField(column))));
         liveRows = new LiveRowSelector(deletedRows.positions());
         deletedRows.keys().forEach((fields, keys) -> addEqualityFilter(binder, fields, new DeletedKeys(keys)));
         if (!deletedRows.positions().isEmpty()) {
@@ -56,10 +57,11 @@ final class IcebergScan implements BatchSource {
         }
     }
 
-    private void addEqualityFilter(FieldBinder binder, List<Types.NestedField> fields, DeletedKeys keys) {
+    private void addEqualityFilter(
+            Function<Types.NestedField, ColumnBinding> binder, List<Types.NestedField> fields, DeletedKeys keys) {
         List<Integer> columns = new ArrayList<>();
         for (Types.NestedField field : fields) {
-            ColumnBinding binding = binder.bind(field);
+            ColumnBinding binding = binder.apply(field);
             if (!bindings.contains(binding)) {
                 bindings.add(binding);
             }

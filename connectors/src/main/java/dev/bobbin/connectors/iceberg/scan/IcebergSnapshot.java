@@ -347,9 +347,9 @@ public final class IcebergSnapshot implements TableContents {
                 .filter(group -> group.getOffset() >= split.start())
                 .findFirst()
                 .orElseGet(footer.rowGroups()::getLast);
-        FieldBinder binder = reader.createBinder(descriptor, footer, split);
+        Function<Types.NestedField, ColumnBinding> binder = reader.createBinder(descriptor, footer, split);
         return new TableSampler.Part(rowGroup.rowCount(), column -> {
-            List<ColumnBinding> bindings = List.of(binder.bind(descriptor.getField(column)));
+            List<ColumnBinding> bindings = List.of(binder.apply(descriptor.getField(column)));
             return new RowGroupSource(storage.openFile(split.file()), rowGroup, bindings);
         });
     }

@@ -1,12 +1,15 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.LibraryThreads;
 import dev.bobbin.connectors.iceberg.ManifestEntries;
+import dev.bobbin.connectors.iceberg.MovedName;
 import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
@@ -21,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,9 +46,7 @@ import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.avro.AvroIterable;
-import org.apache.iceberg.expressions.Binder;
 import org.apache.iceberg.expressions.Expression;
-import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Type;
@@ -71,6 +73,7 @@ public final class ManifestScanner {
     private final FileIO files;
     private final @Nullable Snapshot snapshot;
     private final Supplier<Map<String, Long>> groupSequenceNumbers = Suppliers.memoize(this::readGroupSequenceNumbers);
+    private final Supplier<Map<String, Schema>> importSchemas = Suppliers.memoize(this::readImportSchemas);
 
     public ManifestScanner(SnapshotDescriptor descriptor, FileIO files) {
         this.descriptor = descriptor;
@@ -114,36 +117,47 @@ public final class ManifestScanner {
         return number == 0 ? groupSequenceNumbers.get().getOrDefault(file.location(), 0L) : number;
     }
 
-    /**
-     * Returns whether the metrics of the task's file are certainly those of the columns that {@code filter} names.
-     *
-     * @param task from a scan that includes statistics
-     */
-    public boolean hasReliableMetrics(FileScanTask task, Expression filter) {
-        NameHistory history = descriptor.nameHistory();
-        Map<Integer, Long> valueCounts = requireNonNullElse(task.file().valueCounts(), Map.of());
-        return history.movedNames().isEmpty()
-                || Collections.disjoint(
-                        history.getIdsWithUnreliableMetrics(getSequenceNumber(task.file()), valueCounts.keySet()),
-                        Binder.boundReferences(task.spec().schema().asStruct(), List.of(filter), true));
-    }
-
-    /** Applies the predicates that {@link #forEachFile} ignores because of moved names to one file, if its metrics are reliable. */
-    public boolean mayMatchMetrics(FileScanTask task, Expression filter) {
-        return descriptor.nameHistory().movedNames().isEmpty()
-                || !hasReliableMetrics(task, filter)
-                || new InclusiveMetricsEvaluator(task.spec().schema(), filter).eval(task.file());
+    /** Returns whether no moved name affects the metrics that the manifest has for {@code fieldIds} in {@code file}. */
+    public boolean hasReliableMetrics(DataFile file, Set<Integer> fieldIds) {
+        Map<Integer, Long> valueCounts = requireNonNullElse(file.valueCounts(), Map.of());
+        return Collections.disjoint(
+                descriptor.nameHistory().getIdsWithUnreliableMetrics(getSequenceNumber(file), valueCounts.keySet()),
+                fieldIds);
     }
 
     private Map<String, Long> readGroupSequenceNumbers() {
-        Map<Long, Long> bySnapshotId = descriptor.nameHistory().parseSequenceNumbers();
+        NameHistory history = descriptor.nameHistory();
+        LongUnaryOperator numbers = history.createSequenceNumberLookup();
         Map<String, Long> byLocation = new HashMap<>();
-        if (snapshot != null && !bySnapshotId.isEmpty()) {
+        if (snapshot != null && !history.snapshotGroups().isEmpty()) {
             ParallelLoader.loadAll(
                             snapshot.dataManifests(files), manifest -> ManifestEntries.readSnapshotIds(manifest, files))
-                    .forEach(ids ->
-                            ids.forEach((location, id) -> byLocation.put(location, bySnapshotId.getOrDefault(id, 0L))));
+                    .forEach(ids -> ids.forEach((location, id) -> byLocation.put(location, numbers.applyAsLong(id))));
         }
+        return byLocation;
+    }
+
+    /** See {@link NameHistory#listMovesAtImport}. It is empty if the history suffices, or if the file's manifest was rewritten. */
+    List<MovedName> listMovesAtImport(DataFile file) {
+        NameHistory history = descriptor.nameHistory();
+        if (history.movedNames().isEmpty()
+                || !history.needsImportSchema(descriptor.getSchema(), getSequenceNumber(file))) {
+            return List.of();
+        }
+        Schema schema = importSchemas.get().get(file.location());
+        return schema == null ? List.of() : history.listMovesAtImport(schema, getSequenceNumber(file));
+    }
+
+    /** A manifest's header has the table's schema when it was written, so it applies to the files that its own snapshot has added. */
+    private Map<String, Schema> readImportSchemas() {
+        Map<String, Schema> byLocation = new HashMap<>();
+        ParallelLoader.loadAll(requireNonNull(snapshot).dataManifests(files), manifest -> {
+                    Schema schema = readHeaderSchema(manifest);
+                    Map<String, Long> addedFiles = Maps.filterValues(
+                            ManifestEntries.readSnapshotIds(manifest, files), id -> id.equals(manifest.snapshotId()));
+                    return Maps.toMap(addedFiles.keySet(), _ -> schema);
+                })
+                .forEach(byLocation::putAll);
         return byLocation;
     }
 

@@ -1,10 +1,13 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.HiddenColumns;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.iceberg.RowLineage;
+import dev.bobbin.connectors.parquet.ColumnBinding;
 import dev.bobbin.connectors.parquet.ParquetFooter;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
 import java.util.HashSet;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataColumns;
@@ -98,16 +102,32 @@ public record SnapshotDescriptor(
                 .orElseThrow(() -> IcebergTypes.createUnsupportedError("equality deletes on nested fields"));
     }
 
-    FieldBinder createBinder(ParquetFooter footer, IntFunction<Optional<Value>> partitionValues, IcebergSplit split) {
-        return new FieldBinder(
-                footer.schema(),
-                nameMappingJson == null
-                        ? null
-                        : nameHistory.adjustMapping(
-                                NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
-                                getSchema(),
-                                split.sequenceNumber()),
-                partitionValues,
-                split.lineage());
+    /** Returns a function that finds a field in the file of {@code split}. It throws if the file's possible name mappings disagree. */
+    Function<Types.NestedField, ColumnBinding> createBinder(
+            ParquetFooter footer, IntFunction<Optional<Value>> partitionValues, IcebergSplit split) {
+        if (nameMappingJson == null) {
+            return new FieldBinder(footer.schema(), null, partitionValues, split.lineage())::bind;
+        }
+        List<FieldBinder> binders = nameHistory
+                .listMappings(
+                        NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
+                        getSchema(),
+                        split.sequenceNumber(),
+                        split.movesAtImport())
+                .stream()
+                .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
+                .toList();
+        return field -> {
+            ColumnBinding binding = binders.getFirst().bind(field);
+            if (!binders.stream().skip(1).allMatch(other -> other.bind(field).equals(binding))) {
+                throw new BobbinException(
+                        ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                        ("Column '%s' is ambiguous in %s: another engine has given a reused column name back to its earlier column,"
+                                        + " and the table no longer shows whether the file was imported before or after that."
+                                        + " Delete the file's rows by \"$path\", and import it again with the current column names")
+                                .formatted(binding.column().name(), split.file().location()));
+            }
+            return binding;
+        };
     }
 }

@@ -51,6 +51,7 @@ final class SplitPlanner {
                     entry,
                     getImportId(file),
                     manifests.getSequenceNumber(file),
+                    manifests.listMovesAtImport(file),
                     splits.isEmpty() ? 0 : splits.getLast().end(),
                     end,
                     partitionValues,

@@ -2,9 +2,12 @@ package dev.bobbin.connectors.iceberg.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.bobbin.connectors.ScanRequest;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.parquet.ColumnBinding;
 import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.connectors.parquet.ParquetFooter;
 import dev.bobbin.connectors.storage.FileEntry;
@@ -16,13 +19,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types;
 
 /** Reads the rows of data files, except those that their delete files remove. */
 public final class SplitReader {
@@ -94,7 +101,25 @@ public final class SplitReader {
         return rowCount;
     }
 
-    FieldBinder createBinder(SnapshotDescriptor snapshot, ParquetFooter footer, IcebergSplit split) {
+    /** Returns a copy of the task's file for each row group, with the footer's metrics for the top-level fields {@code fieldIds}. */
+    public List<DataFile> readRowGroupMetrics(
+            SnapshotDescriptor snapshot, ManifestScanner scanner, FileScanTask task, Set<Integer> fieldIds) {
+        IcebergSplit split =
+                SplitPlanner.createSplits(snapshot.getSchema(), task, scanner).getFirst();
+        ParquetFooter footer = footers.getFooter(storage, split.file(), split.importId());
+        Function<Types.NestedField, ColumnBinding> binder = createBinder(snapshot, footer, split);
+        Map<Types.NestedField, ColumnBinding> bindings =
+                Maps.toMap(Iterables.transform(fieldIds, snapshot.getSchema()::findField), binder::apply);
+        return footer.rowGroups().stream()
+                .map(rowGroup -> DataFiles.builder(task.spec())
+                        .copy(task.file())
+                        .withMetrics(RowGroupMetrics.createMetrics(rowGroup, bindings))
+                        .build())
+                .toList();
+    }
+
+    Function<Types.NestedField, ColumnBinding> createBinder(
+            SnapshotDescriptor snapshot, ParquetFooter footer, IcebergSplit split) {
         return snapshot.createBinder(
                 footer,
                 id -> split.omittedFieldIds().contains(id)

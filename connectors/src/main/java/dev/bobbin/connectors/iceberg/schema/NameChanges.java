@@ -5,16 +5,12 @@ import dev.bobbin.connectors.iceberg.ManifestEntries;
 import dev.bobbin.connectors.iceberg.MappedName;
 import dev.bobbin.connectors.iceberg.MovedName;
 import dev.bobbin.connectors.iceberg.NameHistory;
-import dev.bobbin.connectors.iceberg.metastore.TableFiles;
-import dev.bobbin.connectors.storage.ParallelLoader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -44,12 +40,12 @@ public final class NameChanges {
         if (json == null) {
             return changed;
         }
-        NameHistory history = NameHistory.of(base);
+        NameHistory history = NameHistory.readStorableHistory(base, io);
         Map<String, String> properties = new HashMap<>();
         NameChanges changes = new NameChanges(
                 base.schema(),
                 Suppliers.memoize(() -> base.formatVersion() == 1
-                        ? history.addSnapshotGroup(base, readAddingSnapshotIds(base, io), properties)
+                        ? history.addSnapshotGroup(base, ManifestEntries.readAddingSnapshotIds(base, io), properties)
                         : base.lastSequenceNumber()));
         changes.collectNames(
                 NameMappingParser.fromJson(json).asMappedFields(),
@@ -82,24 +78,11 @@ public final class NameChanges {
                 .filter(sibling -> sibling.id() != null)
                 .flatMap(sibling -> sibling.names().stream()
                         .filter(name -> name.toLowerCase(Locale.ROOT).equals(lowerCaseName))
-                        .map(name -> new MovedName(sibling.id(), field.fieldId(), name, lastSequenceNumber.get())))
+                        .map(name -> MovedName.of(sibling.id(), field.fieldId(), name, lastSequenceNumber.get())))
                 .toList();
         movedNames.addAll(moves);
         if (moves.isEmpty()) {
             addedNames.add(new MappedName(field.fieldId(), field.name(), lastSequenceNumber.get()));
         }
-    }
-
-    private static Set<Long> readAddingSnapshotIds(TableMetadata table, FileIO io) {
-        return ParallelLoader.loadAll(
-                        TableFiles.listManifests(
-                                table, io, location -> io.newInputFile(location).exists()),
-                        manifest -> io.newInputFile(manifest.path()).exists()
-                                ? Set.copyOf(ManifestEntries.readSnapshotIds(manifest, io)
-                                        .values())
-                                : Set.<Long>of())
-                .stream()
-                .flatMap(Set::stream)
-                .collect(Collectors.toSet());
     }
 }

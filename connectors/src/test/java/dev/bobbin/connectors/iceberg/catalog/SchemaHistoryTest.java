@@ -192,11 +192,62 @@ class SchemaHistoryTest extends SharedTableFixture {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRevertedMoveStillAppliesToEarlierFilesAfterAnotherEnginesExpiry(int formatVersion) throws IOException {
+        assertRevertedMoveAppliesToEarlierFiles(formatVersion, this::expireAsOtherEngine);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRevertedMoveStillAppliesToEarlierFilesIfItIsStoredAfterTheExpiry(int formatVersion) throws IOException {
+        assertRevertedMoveAppliesToEarlierFiles(formatVersion, () -> {
+            expireAsOtherEngine();
+            addColumn("added");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesOnlyTheColumnOfAFileWhoseImportCannotBeDated(int formatVersion) throws IOException {
+        createTableWithMovedName(formatVersion);
+        DataFile undated = append("SELECT 2 AS id, 'dropped' AS name", "{}", "");
+        append("SELECT 3 AS id, 'c' AS name", FIELD_IDS, "");
+        revertMoveAsOtherEngine();
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        append("SELECT 4 AS id, 'd' AS name", "{}", "");
+        expireAsOtherEngine();
+
+        assertThatThrownBy(() -> Scans.readRows(catalog, getTable(), "name")).hasMessageContaining(undated.location());
+        addColumn("added");
+        assertThatThrownBy(() -> Scans.readRows(catalog, getTable(), "name")).hasMessageContaining(undated.location());
+        assertThat(readIds(getTable())).containsExactly(1L, 2L, 3L, 4L);
+
+        table.newDelete().deleteFile(undated).commit();
+        append("SELECT 5 AS id, 'e' AS name", "{}", "");
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        expireAsOtherEngine();
+        assertThat(readValues("name")).containsExactly(Value.of("a"), Value.of("c"), Value.of("d"), Value.of("e"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readsAFileWhoseManifestAloneShowsTheReversal(int formatVersion) throws IOException {
+        importFileDuringTemporaryReversal(formatVersion);
+        table.newAppend().commit();
+        expireAsOtherEngine();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.of("b"));
+    }
+
     @Test
     @ExpectedFailure("moved-name-outlives-its-column")
-    void aRevertedMoveStillAppliesToEarlierFilesAfterAnotherEnginesExpiry() throws IOException {
-        assertRevertedMoveAppliesToEarlierFiles(
-                2, () -> table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit());
+    void readsAFileOfAReversalThatHasLeftNoTrace() throws IOException {
+        importFileDuringTemporaryReversal(2);
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        expireAsOtherEngine();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.of("b"));
     }
 
     @Test
@@ -238,6 +289,36 @@ class SchemaHistoryTest extends SharedTableFixture {
 
         assertThat(Scans.readRows(catalog, getTable(), "title"))
                 .containsExactly(List.of(Value.of("a")), List.of(Value.of("a")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletesWholeFilesThatAreAddedAfterANameWasReused(boolean swapsNames) throws IOException {
+        recreateTable(1);
+        importFirstFile();
+        Lakehouse lake = getLakehouse();
+        lake.execute(lake.prepareDelete("t", Expression.TRUE));
+        if (swapsNames) {
+            addColumn("title");
+            alter(new TableAlteration.RenameColumn(List.of("title"), "other", false));
+        } else {
+            addColumn("other");
+        }
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        alter(new TableAlteration.RenameColumn(List.of("other"), "name", false));
+        append("SELECT 1 AS id, 'b' AS name", "{}", "");
+        append("SELECT 2 AS id, 'b' AS title, 'a' AS name", "{}", "");
+        append("SELECT 3 AS id, unnest(['a', NULL]) AS title, 'b' AS name", "{}", "");
+        lake.execute(lake.prepareInsert("t", List.of(List.of(Value.of(4), Value.of("b"), Value.of("a")))));
+        lake.execute(lake.prepareInsert("t", List.of(List.of(Value.of(5), Value.of("a"), Value.of("b")))));
+
+        lake.execute(lake.prepareDelete(
+                "t", TestPredicates.compare(Operators.EQUAL, 1, VarcharType.VARCHAR, Value.of("b"))));
+
+        assertThat(readIds(getTable())).containsExactlyInAnyOrder(1L, 3L, 3L, 5L);
+        Expression partialMatch = TestPredicates.compare(Operators.EQUAL, 1, VarcharType.VARCHAR, Value.of("a"));
+        assertThat(lake.catalog().beginDeleteFiles(Lakehouse.createKey(), getTable(), partialMatch))
+                .isEmpty();
     }
 
     @Test
@@ -345,6 +426,23 @@ class SchemaHistoryTest extends SharedTableFixture {
     private void revertMoveAsOtherEngine() {
         table.updateSchema().deleteColumn("name").commit();
         table.updateSchema().renameColumn("title", "Name").commit();
+    }
+
+    private void importFileDuringTemporaryReversal(int formatVersion) throws IOException {
+        createTableWithMovedName(formatVersion);
+        revertMoveAsOtherEngine();
+        append("SELECT 2 AS id, 'b' AS name", "{}", "");
+        table.updateSchema().renameColumn("Name", "title").commit();
+    }
+
+    private void expireAsOtherEngine() {
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    }
+
+    private List<Value> readValues(String column) {
+        return Scans.readRows(catalog, getTable(), column).stream()
+                .map(List::getFirst)
+                .toList();
     }
 
     private void recreateTable(int formatVersion) {
