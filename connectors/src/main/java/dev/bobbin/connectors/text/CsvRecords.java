@@ -59,10 +59,11 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     /** The rows that were read ahead, and are not yet returned. */
     private final Deque<Cells> bufferedRows = new ArrayDeque<>();
 
-    private final @Nullable Boolean hasTotalsRow;
+    private final TextOptions options;
     private final char delimiter;
     private final long dataOffset;
     private final long endOffset;
+    private boolean searchesTotals;
     private long rowCount;
     private String firstRowLabel = "";
     private boolean hasRowNumbers;
@@ -82,7 +83,8 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         mayGroupDigits = layout.delimiter().equals(";");
         delimiter = layout.delimiter().charAt(0);
         tokenizer = new CsvTokenizer(file, delimiter);
-        hasTotalsRow = options.totalsRow();
+        this.options = options;
+        searchesTotals = !Boolean.FALSE.equals(options.totalsRow());
         boolean hasHeaderRow = !Boolean.FALSE.equals(options.header());
         int skipRowCount = hasHeaderRow ? layout.headerIndex() : layout.skipRowCount();
         for (int index = 0; index < skipRowCount; index++) {
@@ -152,7 +154,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
     /** Moves to the first row that starts at or after {@code offset}. */
     private void skipToOffset(long offset) {
-        bufferedRows.removeIf(cells -> cells.offset() < offset);
+        bufferedRows.removeIf(cells -> cells.offset() < offset || !isDataRow(cells));
         if (file.getOffset() < offset) {
             file.seekTo(new CsvBoundaries(file, tokenizer).findRowBefore(offset, file.getOffset()));
         }
@@ -174,32 +176,48 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         return hasRowNumbers;
     }
 
-    /** Returns the next row of the range, or null. With several columns, it skips the rows that spreadsheets leave empty. */
+    /** Returns the next row of the range, or null. */
     private @Nullable Cells readDataRow() {
         while (true) {
-            Cells cells =
-                    bufferedRows.isEmpty() && file.getOffset() < endOffset ? tokenizer.readRow() : bufferedRows.poll();
-            if (cells == null || cells.offset() >= endOffset) {
-                return null;
+            if (searchesTotals && bufferLastRows()) {
+                searchesTotals = false;
+                new CsvTotals(file, options, header.size())
+                        .findTotalsRow(List.copyOf(bufferedRows), delimiter, dataOffset)
+                        .ifPresent(offset -> bufferedRows.removeIf(cells -> cells.offset() == offset));
             }
-            if (header.size() == 1 || hasValue(cells)) {
-                return cells;
+            if (!bufferedRows.isEmpty()) {
+                return bufferedRows.getFirst().offset() < endOffset ? bufferedRows.poll() : null;
+            }
+            if (file.getOffset() >= endOffset || !bufferNextRow()) {
+                return null;
             }
         }
     }
 
-    /** Reads ahead to the next row that has a value, also beyond the range, and discards the empty rows before it. */
-    private boolean hasLaterDataRow() {
-        while (true) {
-            Cells cells = bufferedRows.isEmpty() ? tokenizer.readRow() : bufferedRows.poll();
-            if (cells == null) {
-                return false;
-            }
-            if (hasValue(cells)) {
-                bufferedRows.push(cells);
+    /** Reads ahead, also beyond the range, and returns whether that reaches the end of the file. */
+    private boolean bufferLastRows() {
+        while (bufferedRows.size() < 2
+                || (bufferedRows.size() <= CsvLayout.PREVIEW_ROW_COUNT
+                        && file.getOffset() - bufferedRows.getFirst().offset() < CsvLayout.PREVIEW_BYTES)) {
+            if (!bufferNextRow()) {
                 return true;
             }
         }
+        return false;
+    }
+
+    /** Returns false at the end of the file. */
+    private boolean bufferNextRow() {
+        Cells cells = tokenizer.readRow();
+        if (cells != null && isDataRow(cells)) {
+            bufferedRows.add(cells);
+        }
+        return cells != null;
+    }
+
+    /** With several columns, the rows that spreadsheets leave empty are not data. */
+    private boolean isDataRow(Cells cells) {
+        return header.size() == 1 || hasValue(cells);
     }
 
     private boolean hasValue(Cells cells) {
@@ -225,9 +243,6 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return endOfData();
         }
         Row row = new Row(cells);
-        if (header.size() > 1 && !Boolean.FALSE.equals(hasTotalsRow) && !hasLaterDataRow() && isTotalsRow(row)) {
-            return endOfData();
-        }
         String defect = validator.findDefect(cells);
         if (defect != null) {
             throw row.createError(defect);
@@ -237,25 +252,6 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         }
         rowCount++;
         return row;
-    }
-
-    /** Fails if the declaration and the content of {@code lastRow} leave that open. */
-    private boolean isTotalsRow(Row lastRow) {
-        if (hasTotalsRow == null && !CsvTotals.hasOnlyLabel(lastRow.cells)) {
-            return false;
-        }
-        boolean hasSum = CsvTotals.hasSum(lastRow.cells, file, delimiter, dataOffset);
-        if (hasTotalsRow == null && hasSum) {
-            throw lastRow.createError(
-                    "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them"
-                            .formatted(TextOptions.DECLARATION_FILE_NAME));
-        }
-        if (hasTotalsRow != null && hasSum != CsvTotals.hasLabel(lastRow.cells)) {
-            throw lastRow.createError(
-                    "the last row has the sum of the others but no cell 'Total', or the reverse; correct the row, or set totalsRow to false in %s and filter the totals in the query"
-                            .formatted(TextOptions.DECLARATION_FILE_NAME));
-        }
-        return hasSum;
     }
 
     @Override

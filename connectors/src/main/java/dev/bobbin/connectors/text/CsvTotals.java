@@ -2,8 +2,10 @@ package dev.bobbin.connectors.text;
 
 import com.google.common.primitives.Doubles;
 import dev.bobbin.connectors.text.CsvTokenizer.Cells;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.thread.ThreadControl;
-import java.util.function.IntPredicate;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -12,64 +14,137 @@ import org.jspecify.annotations.Nullable;
 final class CsvTotals {
     private static final Pattern LABEL = Pattern.compile("((grand )?totals?|sum):?", Pattern.CASE_INSENSITIVE);
 
-    private CsvTotals() {}
+    private final TextFile file;
+    private final TextOptions options;
+    private final double[] sums;
+    private final double[] absoluteSums;
+    private final long[] nonzeroCounts;
 
-    /** Returns whether {@code row} has a label such as "Total", and no other text. */
-    static boolean hasOnlyLabel(Cells row) {
-        return hasLabel(row)
-                && row.getTexts().stream()
-                                .filter(text -> text.chars().anyMatch(Character::isLetter))
-                                .count()
-                        == 1;
+    CsvTotals(TextFile file, TextOptions options, int columnCount) {
+        this.file = file;
+        this.options = options;
+        sums = new double[columnCount];
+        absoluteSums = new double[columnCount];
+        nonzeroCounts = new long[columnCount];
     }
 
-    static boolean hasLabel(Cells row) {
-        return row.getTexts().stream().map(String::strip).anyMatch(LABEL.asMatchPredicate());
+    /**
+     * Returns the offset of the declared row of totals among {@code lastRows}, which end the file. Fails if the declaration and the rows
+     * leave that open. This may read the file again, whose data starts at {@code dataOffset}.
+     */
+    OptionalLong findTotalsRow(List<Cells> lastRows, char delimiter, long dataOffset) {
+        List<Cells> rows = lastRows.stream()
+                .filter(row -> !listValues(row).stream().allMatch(String::isEmpty))
+                .toList();
+        if (rows.isEmpty() || (!isDeclared() && rows.stream().noneMatch(this::hasLabel))) {
+            return OptionalLong.empty();
+        }
+        addRows(delimiter, dataOffset, rows.getFirst().offset());
+        for (Cells row : rows.subList(0, rows.size() - 1)) {
+            if (hasLabel(row) && (isDeclared() ? hasSum(row) : hasSumOfSeveralValues(row) && hasOnlySums(row))) {
+                throw createError(
+                        row,
+                        "this row may hold the totals of those above it, but other rows follow; remove those, or set totalsRow to false in %s to read every row");
+            }
+            addRow(row);
+        }
+        Cells lastRow = rows.getLast();
+        boolean isTotalsRow = hasLabel(lastRow) && hasSum(lastRow);
+        if (!isDeclared() && isTotalsRow) {
+            throw createError(
+                    lastRow,
+                    "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them");
+        }
+        if (isDeclared() && hasLabel(lastRow) != hasSum(lastRow)) {
+            throw createError(
+                    lastRow,
+                    "the last row has the sum of the others but no cell 'Total', or the reverse; correct the row, or set totalsRow to false in %s and filter the totals in the query");
+        }
+        return isTotalsRow ? OptionalLong.of(lastRow.offset()) : OptionalLong.empty();
     }
 
-    /** Returns whether {@code lastRow} has the sum of a column. This reads {@code file} again, whose data starts at {@code dataOffset}. */
-    static boolean hasSum(Cells lastRow, TextFile file, char delimiter, long dataOffset) {
-        double[] sums = new double[lastRow.getCount()];
-        long[] nonzeroCounts = new long[sums.length];
+    private BobbinException createError(Cells row, String format) {
+        return file.createError(row.offset(), format.replace("%s", TextOptions.DECLARATION_FILE_NAME));
+    }
+
+    private boolean isDeclared() {
+        return options.totalsRow() != null;
+    }
+
+    /** Returns the stripped cells of {@code row}, with the empty string for NULL. */
+    private List<String> listValues(Cells row) {
+        return IntStream.range(0, sums.length)
+                .mapToObj(index -> getValue(row, index))
+                .toList();
+    }
+
+    private String getValue(Cells row, int index) {
+        String text = index < row.getCount() ? row.getText(index).strip() : "";
+        return options.nullValues().contains(text) ? "" : text;
+    }
+
+    /** Returns whether {@code row} has a label such as "Total". Without a declaration, that must be its only text. */
+    private boolean hasLabel(Cells row) {
+        List<String> texts = listValues(row).stream()
+                .filter(text -> text.chars().anyMatch(Character::isLetter) && parseNumber(text) == null)
+                .toList();
+        return (isDeclared() || texts.size() == 1) && texts.stream().anyMatch(LABEL.asMatchPredicate());
+    }
+
+    /** A zero or a repeated value matches by chance, so it counts only if no other number contradicts it. */
+    private boolean hasSum(Cells row) {
+        return hasSumOfSeveralValues(row) || hasOnlySums(row);
+    }
+
+    private boolean hasSumOfSeveralValues(Cells row) {
+        return listNumberIndexes(row)
+                .anyMatch(index -> equalsSum(row, index) && sums[index] != 0 && nonzeroCounts[index] > 1);
+    }
+
+    private boolean hasOnlySums(Cells row) {
+        return listNumberIndexes(row).findAny().isPresent()
+                && listNumberIndexes(row).allMatch(index -> equalsSum(row, index));
+    }
+
+    private IntStream listNumberIndexes(Cells row) {
+        return IntStream.range(0, sums.length).filter(index -> parseNumber(getValue(row, index)) != null);
+    }
+
+    private void addRows(char delimiter, long startOffset, long endOffset) {
         try (TextFile reopenedFile = file.reopen()) {
             CsvTokenizer tokenizer = new CsvTokenizer(reopenedFile, delimiter);
-            for (Cells cells = tokenizer.readRow();
-                    cells != null && cells.offset() < lastRow.offset();
-                    cells = tokenizer.readRow()) {
+            for (Cells row = tokenizer.readRow(); row != null && row.offset() < endOffset; row = tokenizer.readRow()) {
                 ThreadControl.yieldIfNeeded();
-                if (cells.offset() >= dataOffset) {
-                    addRow(cells, sums, nonzeroCounts);
+                if (row.offset() >= startOffset) {
+                    addRow(row);
                 }
             }
         }
-        int[] numberIndexes = IntStream.range(0, sums.length)
-                .filter(index -> parseNumber(lastRow.getText(index)) != null)
-                .toArray();
-        IntPredicate isSum = index -> equalsSum(lastRow.getText(index).strip(), sums[index], nonzeroCounts[index]);
-        // A zero or a repeated value matches by chance, so it counts only if no other number contradicts it.
-        return IntStream.of(numberIndexes).anyMatch(isSum.and(index -> sums[index] != 0 && nonzeroCounts[index] > 1))
-                || (numberIndexes.length > 0 && IntStream.of(numberIndexes).allMatch(isSum));
     }
 
-    private static void addRow(Cells cells, double[] sums, long[] nonzeroCounts) {
-        for (int index = 0; index < Math.min(sums.length, cells.getCount()); index++) {
-            Double value = parseNumber(cells.getText(index));
+    private void addRow(Cells row) {
+        for (int index = 0; index < Math.min(sums.length, row.getCount()); index++) {
+            Double value = parseNumber(getValue(row, index));
             if (value != null) {
                 sums[index] += value;
+                absoluteSums[index] += Math.abs(value);
                 nonzeroCounts[index] += value == 0 ? 0 : 1;
             }
         }
     }
 
     /** A spreadsheet adds fractions before it rounds them, so each of them may be off by half of the total's last digit. */
-    private static boolean equalsSum(String text, double sum, long nonzeroCount) {
+    private boolean equalsSum(Cells row, int index) {
+        String text = getValue(row, index);
         Double total = parseNumber(text);
         int pointIndex = Math.max(text.indexOf('.'), text.indexOf(','));
-        double roundingError = pointIndex < 0 ? 0 : (nonzeroCount + 1) * 5 * Math.pow(10, pointIndex - text.length());
-        return total != null && Math.abs(total - sum) <= roundingError + Math.abs(sum) * 1e-9;
+        double roundingError =
+                pointIndex < 0 ? 0 : (nonzeroCounts[index] + 1) * 5 * Math.pow(10, pointIndex - text.length());
+        return total != null && Math.abs(total - sums[index]) <= roundingError + absoluteSums[index] * 1e-9;
     }
 
     private static @Nullable Double parseNumber(String text) {
-        return Doubles.tryParse(text.strip().replace(',', '.'));
+        Double value = Doubles.tryParse(text.replace(',', '.'));
+        return value != null && Double.isFinite(value) ? value : null;
     }
 }

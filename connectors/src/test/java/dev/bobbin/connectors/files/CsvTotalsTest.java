@@ -22,12 +22,41 @@ class CsvTotalsTest extends TextTableFixture {
         assertThatThrownBy(this::readRows).hasMessageContaining("line 4").hasMessageContaining("totalsRow");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {}                                          | n,amount~a,1~b,2~Total,3~Exported today,
+            {"totalsRow": true}                         | n,amount~a,1~b,2~Total,3~Average,1.5
+            {"totalsRow": true}                         | amount~1~2~3~
+            {"totalsRow": true, "nullValues": ["-999"]} | n,amount~a,1~b,2~c,-999~,3
+            {"nullValues": ["NaN"]}                     | n,amount~a,1~b,2~c,NaN~Total,3
+            {"nullValues": ["NA"]}                      | n,d,amount~a,x,1~b,y,2~Total,NA,3
+            {}                                          | n,amount~a,1~b,99999~Total,1e+05
+            """)
+    void refusesTotalsBesideFootersAndNulls(String declaration, String lines) throws IOException {
+        writeFile("_schema.json", declaration);
+        writeFile("a.csv", lines.replace('~', '\n') + "\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("totalsRow");
+    }
+
+    @Test
+    void skipsAZeroTotalAboveARowOfNulls() throws IOException {
+        writeFile("_schema.json", "{\"totalsRow\": true, \"nullValues\": [\"NA\"]}");
+        writeFile("a.csv", "n,amount\na,0.1\nb,0.2\nc,-0.3\nTotal,0\nNA,NA\n");
+        assertThat(formatRows()).isEqualTo("a,0.1~b,0.2~c,-0.3~NULL,NULL");
+    }
+
     @Test
     void declarationKeepsTheLastRowOfAFileWithoutTotals() throws IOException {
         writeFile("_schema.json", "{\"totalsRow\": true}");
         writeFile("a.csv", "name,amount\nAnn,1\nTotal,1\n");
         writeFile("b.csv", "name,amount\nBob,2\nEve,5\n");
         assertThat(formatRows().split("~", -1)).containsExactlyInAnyOrder("Ann,1", "Bob,2", "Eve,5");
+    }
+
+    @Test
+    void readsASupplierWhoseIdIsTheSumOfTheEarlierIds() throws IOException {
+        writeFile("a.csv", "id,name,amount\n1,BP,50\n2,Eni,60\n3,Total,75\n4,Shell,20\n");
+        assertThat(readRows()).hasSize(4);
     }
 
     @Test
