@@ -3,13 +3,7 @@
 - **Found by:** A developer of the gateway, by reading the code.
 - **Symptom:** A few hundred connections with 1 MB of headers each stopped the gateway.
 - **Cause:** Headers were bounded only for each request. Jetty's parser also keeps its buffer while a connection is idle.
-- **Fix:** `HeaderBudget` charges headers above about 5 kB to an eighth of the heap. Above that it closes the least recently used of those connections that are idle or still sending headers, or else refuses the request.
-- **Failed attempts:** With one limit for all sizes, 90 POSTs with delayed bodies got other users' prepared statements refused. Headers above about 85 kB now get only half of the budget. Several hundred such POSTs with smaller headers can still fill it.
-- **Cost:** It extends an internal class of Jetty. Only `http.max-connections` bounds the sum of the smaller headers. The coordinators' ports have no budget.
-- **Test:** `GatewayPageMemoryIT.connectionsWithLargeHeadersStopNoGateway`.
-
-**Still open.** On busy cores, the test's burst of 600 connections ran a 128 MB gateway out of memory in some runs, so the test is an
-intermittent expected failure. Heap histograms showed 110 MB of byte arrays, 498 connections and 588 virtual threads: closed connections
-seem to stay reachable, with their parsers' buffers, from threads that have not run yet. Two attempts failed and were undone: charging after
-each buffer (3 of 8 runs failed), and also counting an evicted connection until its close callback (5 of 12). Not tried: bounding the
-connections that parse a large header at one time.
+- **Fix:** On every node, `HeaderBudget` charges headers above about 5 kB to an eighth of the heap. A connection parses no further until a `HeaderPool` has granted the memory for the rest of its header, and keeps the used part until it has closed and no thread uses it. Trailers, which nothing reads, are limited to a few kB.
+- **Failed attempts:** The first budget charged a header when it was complete or the socket was empty, and never waited. On busy cores a burst still exhausted a heap of 128 MB in some runs. Charging after each buffer failed in 3 of 8 runs, and also counting an evicted connection until its close callback in 5 of 12. The bug repeated once the gateway had 128 carrier threads. In that heap dump, 83 MB of large arrays were reachable from the stacks of parsing threads, and 3 MB only from the selector.
+- **Cost:** It extends an internal class of Jetty. Requests with large headers wait under overload. Only `http.max-connections` bounds the sum of the smaller headers.
+- **Test:** `GatewayPageMemoryIT.simultaneousLargeHeadersStopNoGateway` and `connectionsWithLargeHeadersStopNoGateway`.

@@ -64,8 +64,7 @@ public final class GatewayNode implements AutoCloseable {
                 configuration.get(GatewayConfig.DRAIN_TIMEOUT),
                 TlsContexts.createServerContext(
                                 configuration, GatewayConfig.TLS_KEY_STORE, GatewayConfig.TLS_KEY_STORE_PASSWORD)
-                        .orElse(null),
-                Runtime.getRuntime().maxMemory() / 8);
+                        .orElse(null));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         InternalHttpClient client = new InternalHttpClient(configuration);
         components.register(client::close);

@@ -1,25 +1,34 @@
 package dev.bobbin.http;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.SequencedMap;
+import com.google.common.primitives.Ints;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpParser;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.internal.HttpConnection;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.VirtualThreads;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the heap that the large request headers of all connections take. Jetty's parser keeps the buffer of its longest header,
- * so a connection is charged until it closes. Above the limit, the least recently used connections that are idle or have incomplete
- * headers are closed. If that frees too little, the request gets status 503 or loses its connection.
+ * Bounds the heap that the large request headers of all connections take. A connection reads no further until a {@link HeaderPool}
+ * has granted the memory, so the rest of its header waits in the socket. Jetty's parser keeps the buffer of its longest header, so a
+ * connection is charged until it has closed and no thread uses it.
  */
 final class HeaderBudget extends HttpConnectionFactory {
     /** Covers an ordinary request. {@code http.max-connections} bounds the sum of these. */
@@ -30,16 +39,32 @@ final class HeaderBudget extends HttpConnectionFactory {
 
     private static final int FIELD_OVERHEAD_BYTES = 160;
 
-    /** A larger charge is admitted only within half of the budget, which leaves room for ordinary prepared statements. */
-    private static final int LARGE_CHARGE_BYTES = 256 << 10;
+    /** The part of a charge above this size comes from a separate pool, so the largest headers do not delay ordinary ones. */
+    private static final int MAX_BASE_BYTES = 256 << 10;
+
+    /** Trailers are parsed by threads that must not wait, so they are limited instead of charged. */
+    private static final int MAX_TRAILER_BYTES = 4 << 10;
+
+    /** The stack and the parsed input of a connection that waits for its first grant. */
+    private static final int WAITER_BYTES = 32 << 10;
+
+    /** The eviction of a connection during a response fails a query. */
+    private static final Duration RESPONSE_GRACE_EXTENSION = Duration.ofSeconds(10);
 
     private final long maxBytes;
-    private final SequencedMap<HttpConnection, Long> charges = new LinkedHashMap<>();
-    private long usedBytes;
+    private final HeaderPool basePool;
+    private final HeaderPool excessPool;
 
     HeaderBudget(HttpConfiguration configuration, long maxBytes) {
         super(configuration);
         this.maxBytes = maxBytes;
+        long poolBytes = maxBytes / 2;
+        basePool = new HeaderPool(poolBytes, MAX_BASE_BYTES, Ints.saturatedCast(maxBytes / WAITER_BYTES));
+        // The connections in this pool's queue hold at most half of the base pool.
+        excessPool = new HeaderPool(
+                poolBytes,
+                Math.min(poolBytes / 2, (long) COPY_FACTOR * configuration.getRequestHeaderSize()),
+                Ints.saturatedCast(poolBytes / 2 / MAX_BASE_BYTES));
     }
 
     @Override
@@ -49,84 +74,159 @@ final class HeaderBudget extends HttpConnectionFactory {
         return configure(connection, connector, endPoint);
     }
 
-    private boolean tryCharge(HttpConnection connection, long sizeBytes) {
-        List<HttpConnection> evicted = new ArrayList<>();
-        synchronized (this) {
-            if (!connection.getEndPoint().isOpen()) {
-                return false;
+    /** Makes {@code response} the last of its connection if that holds scarce memory, which a client tolerates better than an eviction. */
+    static void prepareResponse(Request request, Response response) {
+        ChargedConnection connection = getConnection(request);
+        if (connection.chargeBytes > 0) {
+            if (connection.baseLease.isUnderPressure() || connection.excessLease.isUnderPressure()) {
+                response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
             }
-            long previousBytes = charges.getOrDefault(connection, 0L);
-            long chargeBytes = Math.max(sizeBytes, previousBytes);
-            long excessBytes = usedBytes
-                    - previousBytes
-                    + chargeBytes
-                    - (chargeBytes > LARGE_CHARGE_BYTES ? maxBytes / 2 : maxBytes);
-            for (var entry : charges.entrySet()) {
-                if (excessBytes <= 0) {
-                    break;
-                }
-                if (!entry.getKey().equals(connection)
-                        && entry.getKey().getParser().inHeaderState()) {
-                    evicted.add(entry.getKey());
-                    excessBytes -= entry.getValue();
-                }
-            }
-            if (excessBytes > 0) {
-                return false;
-            }
-            evicted.forEach(this::releaseCharge);
-            charges.putLast(connection, chargeBytes);
-            usedBytes += chargeBytes - previousBytes;
+            connection.renewGracePeriod(RESPONSE_GRACE_EXTENSION);
+            Request.addCompletionListener(request, _ -> connection.renewGracePeriod(Duration.ZERO));
         }
-        evicted.forEach(other -> other.getEndPoint().close());
-        return true;
     }
 
-    private synchronized void releaseCharge(HttpConnection connection) {
-        Long chargeBytes = charges.remove(connection);
-        usedBytes -= chargeBytes == null ? 0 : chargeBytes;
+    /** Returns whether other requests wait for the memory that the headers of {@code request} hold. */
+    static boolean isBlockingOtherRequests(Request request) {
+        ChargedConnection connection = getConnection(request);
+        return connection.baseLease.isOverdue() || connection.excessLease.isOverdue();
+    }
+
+    private static ChargedConnection getConnection(Request request) {
+        return (ChargedConnection) request.getConnectionMetaData().getConnection();
+    }
+
+    private HttpException.RuntimeException createRefusal() {
+        return new HttpException.RuntimeException(
+                HttpStatus.SERVICE_UNAVAILABLE_503,
+                "The headers of the open requests exceed " + maxBytes + " bytes of memory");
     }
 
     private final class ChargedConnection extends HttpConnection {
+        private final HeaderPool.Lease baseLease;
+        private final HeaderPool.Lease excessLease;
+
+        /** The threads that parse or handle a request. */
+        private final AtomicInteger threadCount = new AtomicInteger();
+
+        private volatile boolean closed;
+        private long chargeBytes;
         private int fieldCount;
 
         ChargedConnection(Connector connector, EndPoint endPoint) {
             super(HeaderBudget.this.getHttpConfiguration(), connector, endPoint);
+            baseLease = basePool.openLease(endPoint, this::isWaitingForClient);
+            excessLease = excessPool.openLease(endPoint, this::isWaitingForClient);
         }
 
-        private boolean updateCharge() {
+        private boolean isWaitingForClient() {
+            return threadCount.get() == 0 || isFillInterested();
+        }
+
+        /** Waits until the leases cover the parsed headers, and returns whether they do. */
+        private boolean tryUpdateCharge() {
             long sizeBytes =
                     (long) COPY_FACTOR * getParser().getHeaderLength() + (long) FIELD_OVERHEAD_BYTES * fieldCount;
-            return sizeBytes <= UNCHARGED_BYTES || tryCharge(this, sizeBytes);
+            if (sizeBytes <= Math.max(UNCHARGED_BYTES, chargeBytes)) {
+                return true;
+            }
+            chargeBytes = sizeBytes;
+            try {
+                return baseLease.tryGrow(Math.min(sizeBytes, MAX_BASE_BYTES))
+                        && excessLease.tryGrow(sizeBytes - MAX_BASE_BYTES);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                return false;
+            }
         }
 
-        /** Charges an incomplete header before the connection waits for the rest of it. */
+        private void shrinkLeases(long sizeBytes) {
+            baseLease.shrinkTo(sizeBytes);
+            excessLease.shrinkTo(Math.max(0, sizeBytes - MAX_BASE_BYTES));
+        }
+
+        private void renewGracePeriod(Duration extension) {
+            baseLease.renewGracePeriod(extension);
+            excessLease.renewGracePeriod(extension);
+        }
+
+        /** Jetty resumes a connection here after an asynchronous write, and the next request must not block its small pool. */
+        @Override
+        protected Executor getExecutor() {
+            return VirtualThreads.getVirtualThreadsExecutor(super.getExecutor());
+        }
+
+        @Override
+        public void onFillable() {
+            threadCount.incrementAndGet();
+            try {
+                super.onFillable();
+            } finally {
+                if (threadCount.decrementAndGet() == 0 && closed) {
+                    shrinkLeases(0);
+                }
+            }
+        }
+
+        /** A slow client holds only as much as it has sent. */
         @Override
         public void fillInterested(Callback callback) {
-            if (!updateCharge()) {
-                getEndPoint().close();
-            }
+            shrinkLeases(chargeBytes);
             super.fillInterested(callback);
+        }
+
+        @Override
+        protected HttpParser newHttpParser(HttpCompliance compliance) {
+            var handler =
+                    (HttpParser.RequestHandler) super.newHttpParser(compliance).getHandler();
+            HttpParser parser = new HttpParser(handler, getHttpConfiguration().getRequestHeaderSize(), compliance) {
+                private int trailerBytes;
+
+                // Charges an incomplete field after each input buffer.
+                @Override
+                public boolean parseNext(ByteBuffer buffer) {
+                    trailerBytes = isState(State.TRAILER) ? trailerBytes + buffer.remaining() : 0;
+                    boolean hasEvent = super.parseNext(buffer);
+                    if (isState(State.TRAILER) && trailerBytes > MAX_TRAILER_BYTES) {
+                        BufferUtil.clear(buffer);
+                        badMessage(new HttpException.RuntimeException(HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431));
+                    } else if (!hasEvent && inHeaderState() && !tryUpdateCharge()) {
+                        BufferUtil.clear(buffer);
+                        badMessage(createRefusal());
+                    }
+                    return hasEvent;
+                }
+            };
+            // The cache takes 100 kB for each connection.
+            parser.setHeaderCacheSize(0);
+            parser.setHeaderCacheCaseSensitive(getHttpConfiguration().isHeaderCacheCaseSensitive());
+            return parser;
         }
 
         @Override
         protected RequestHandler newRequestHandler() {
             return new RequestHandler() {
                 @Override
-                public void messageBegin() {
-                    fieldCount = 0;
-                    super.messageBegin();
+                public void startRequest(String method, String uri, HttpVersion version) {
+                    renewGracePeriod(Duration.ZERO);
+                    super.startRequest(method, uri, version);
                 }
 
                 @Override
                 public void parsedHeader(HttpField field) {
                     fieldCount++;
-                    if (!updateCharge()) {
-                        throw new HttpException.RuntimeException(
-                                HttpStatus.SERVICE_UNAVAILABLE_503,
-                                "The headers of the open requests exceed " + maxBytes + " bytes of memory");
+                    if (!tryUpdateCharge()) {
+                        throw createRefusal();
                     }
                     super.parsedHeader(field);
+                }
+
+                @Override
+                public boolean headerComplete() {
+                    fieldCount = 0;
+                    shrinkLeases(chargeBytes);
+                    renewGracePeriod(Duration.ZERO);
+                    return super.headerComplete();
                 }
 
                 @Override
@@ -138,7 +238,10 @@ final class HeaderBudget extends HttpConnectionFactory {
 
         @Override
         public void onClose(@Nullable Throwable cause) {
-            releaseCharge(this);
+            closed = true;
+            if (threadCount.get() == 0) {
+                shrinkLeases(0);
+            }
             super.onClose(cause);
         }
     }

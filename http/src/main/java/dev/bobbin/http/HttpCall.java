@@ -95,6 +95,11 @@ public final class HttpCall {
         return value;
     }
 
+    /** Returns whether other requests wait for the memory of this one's headers, so that its endpoint should end a long wait. */
+    public boolean isBlockingOtherRequests() {
+        return HeaderBudget.isBlockingOtherRequests(request);
+    }
+
     /** Reads the body without keeping it, so that a client that is still sending receives the response. */
     public void discardBody() {
         try {

@@ -26,22 +26,14 @@ public final class HttpServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
     private static final int ACCEPT_QUEUE_SIZE = 4096;
     private static final long DRAIN_IDLE_TIMEOUT_MILLIS = 2000;
+    private static final long HEADER_BUDGET_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
     /**
      * @param inheritSocket whether to accept on the listening socket that is this process's standard input
      * @param drainTimeout how long {@link #close} lets open requests finish
-     * @param headerBudgetBytes the limit of the {@link HeaderBudget}
      */
-    public record Options(
-            boolean inheritSocket,
-            Duration drainTimeout,
-            SslContextFactory.@Nullable Server tls,
-            long headerBudgetBytes) {
+    public record Options(boolean inheritSocket, Duration drainTimeout, SslContextFactory.@Nullable Server tls) {
         public static final Options DEFAULT = new Options(false, Duration.ZERO, null);
-
-        public Options(boolean inheritSocket, Duration drainTimeout, SslContextFactory.@Nullable Server tls) {
-            this(inheritSocket, drainTimeout, tls, Long.MAX_VALUE);
-        }
     }
 
     private final Server server;
@@ -92,8 +84,7 @@ public final class HttpServer implements AutoCloseable {
                 server,
                 1,
                 -1,
-                AbstractConnectionFactory.getFactories(
-                        options.tls(), new HeaderBudget(http, options.headerBudgetBytes())));
+                AbstractConnectionFactory.getFactories(options.tls(), new HeaderBudget(http, HEADER_BUDGET_BYTES)));
         connector.setHost(configuration.get(NodeConfig.BIND_ADDRESS));
         connector.setPort(configuration.get(NodeConfig.HTTP_PORT));
         connector.setInheritChannel(options.inheritSocket());

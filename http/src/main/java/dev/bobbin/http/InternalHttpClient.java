@@ -14,6 +14,7 @@ import org.eclipse.jetty.client.CompletableResponseListener;
 import org.eclipse.jetty.client.ContentResponse;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.client.transport.HttpClientTransportOverHTTP;
 import org.eclipse.jetty.http.HttpCookieStore;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.util.component.LifeCycle;
@@ -27,7 +28,7 @@ public final class InternalHttpClient implements AutoCloseable {
     private static final long CONNECT_TIMEOUT_MILLIS = 2000;
     private static final long IDLE_TIMEOUT_MILLIS = 60_000;
 
-    private final HttpClient client = new HttpClient();
+    private final HttpClient client = new HttpClient(createTransport());
     private final Optional<String> authorization;
     private final boolean tls;
 
@@ -53,6 +54,13 @@ public final class InternalHttpClient implements AutoCloseable {
         LifeCycle.start(client);
         client.getProtocolHandlers().clear();
         client.getContentDecoderFactories().clear();
+    }
+
+    private static HttpClientTransportOverHTTP createTransport() {
+        HttpClientTransportOverHTTP transport = new HttpClientTransportOverHTTP();
+        // The cache takes 100 kB for each connection, and each open poll has one.
+        transport.setHeaderCacheSize(0);
+        return transport;
     }
 
     /** Sends a request. Cancelling the future aborts it. */

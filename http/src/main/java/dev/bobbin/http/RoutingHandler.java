@@ -41,6 +41,7 @@ final class RoutingHandler extends Handler.Abstract {
         if (reply.status() != HttpStatus.NO_CONTENT_204) {
             headers.put(HttpHeader.CONTENT_LENGTH, reply.body().length);
         }
+        HeaderBudget.prepareResponse(request, response);
         response.write(true, ByteBuffer.wrap(reply.body()), callback);
         return true;
     }

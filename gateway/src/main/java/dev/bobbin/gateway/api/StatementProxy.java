@@ -134,7 +134,7 @@ public final class StatementProxy {
         Deadline finalDeadline = Deadline.after(MAX_POST_HOLD_TIME);
         long contentLength = call.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
         long sizeBytes = contentLength < 0 ? UNKNOWN_BODY_BYTES : contentLength;
-        if (!submissionMemory.reserveBytes(principal.user(), sizeBytes, finalDeadline)) {
+        if (!submissionMemory.reserveBytes(call, principal.user(), sizeBytes, finalDeadline)) {
             call.discardBody();
             return StatementResponse.refuse(
                     getBaseUri(call),

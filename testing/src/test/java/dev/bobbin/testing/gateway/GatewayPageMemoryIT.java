@@ -7,22 +7,31 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.Closer;
 import dev.bobbin.core.net.LoopbackPorts;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.process.ChildProcess;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** Unread result pages and large request headers against a gateway process with a small heap. */
 class GatewayPageMemoryIT {
@@ -55,7 +64,6 @@ class GatewayPageMemoryIT {
 
     /** The requests are incomplete, complete, or have many short headers. */
     @Test
-    @ExpectedFailure(value = "headers-exhaust-gateway-heap", isIntermittent = true)
     void connectionsWithLargeHeadersStopNoGateway() throws IOException {
         RawClient client = startGateway();
         String longHeader = "X-Padding: " + "x".repeat(1_000_000);
@@ -78,7 +86,90 @@ class GatewayPageMemoryIT {
                 .doesNotThrowAnyException();
     }
 
-    private RawClient startGateway() throws IOException {
+    /** Far more threads than cores parse at one time, as on a busy host. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void simultaneousLargeHeadersStopNoGateway(boolean isTrailer) throws IOException {
+        RawClient client = startGateway("-Djdk.virtualThreadScheduler.parallelism=128");
+        String prefix = isTrailer
+                ? "POST /v1/statement HTTP/1.1\r\nHost: 127.0.0.1\r\nX-Trino-User: bulk\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
+                : "GET /v1/info HTTP/1.1\r\nHost: 127.0.0.1\r\n";
+        byte[] request = (prefix + "X-Padding: " + "x".repeat(1_000_000) + "\r\n\r\n").getBytes(UTF_8);
+        List<Socket> sockets = new ArrayList<>();
+        for (int index = 0; index < 300; index++) {
+            sockets.add(openSocket(client));
+        }
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Socket socket : sockets) {
+                // The gateway may close the connection.
+                var _ = executor.submit(
+                        () -> catchThrowable(() -> socket.getOutputStream().write(request)));
+            }
+        }
+        for (Socket socket : sockets) {
+            assertThat(catchThrowable(() -> socket.getInputStream().read()) instanceof SocketTimeoutException)
+                    .isFalse();
+        }
+        assertThat(client.post("pages 1").has("error")).isFalse();
+    }
+
+    /** Jetty's header cache would take 100 kB for each connection from its second request on. */
+    @Test
+    void reusedConnectionsStopNoGateway() throws IOException {
+        RawClient client = startGateway();
+        byte[] requests =
+                "GET /v1/info HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".repeat(2).getBytes(UTF_8);
+        for (int index = 0; index < 1500; index++) {
+            Socket socket = openSocket(client);
+            socket.getOutputStream().write(requests);
+            assertThat(socket.getInputStream().read()).isPositive();
+        }
+        assertThat(client.post("pages 1").has("error")).isFalse();
+    }
+
+    /** The POSTs with the larger bodies wait for their user's statement memory before they are read. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 4_000_000})
+    void slowPostsWithLargeHeadersFailNoOtherRequest(int bodyBytes) throws IOException {
+        RawClient client = startGateway();
+        for (int index = 0; index < 400; index++) {
+            byte[] request = ("POST /v1/statement HTTP/1.1\r\nHost: 127.0.0.1\r\nX-Trino-User: bulk\r\n"
+                            + "Content-Length: %d\r\nX-Padding: %s\r\n\r\nSEL"
+                                    .formatted(bodyBytes, "x".repeat(index < 300 ? 30_000 : 6000)))
+                    .getBytes(UTF_8);
+            Socket socket = openSocket(client);
+            var _ = catchThrowable(() -> socket.getOutputStream().write(request));
+            // Gives the gateway the time to parse the headers.
+            client.getJson("/v1/info");
+        }
+        RawClient other = client.withHeader("X-Padding", "x".repeat(8000));
+        for (int index = 0; index < 3; index++) {
+            assertThat(other.post("pages 1").has("error")).isFalse();
+        }
+    }
+
+    /** The headers take three times the gateway's budget, and each poll holds its own for a second. */
+    @Test
+    void pollsWithLargeHeadersWaitForMemory() throws Exception {
+        RawClient client = startGateway();
+        JsonNode query = client.poll(client.post("wait"));
+        RawClient largeClient = client.withHeader("X-Padding", "x".repeat(60_000));
+        Callable<JsonNode> poll = () -> largeClient.poll(query);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<JsonNode> response : executor.invokeAll(Collections.nCopies(140, poll))) {
+                assertThat(response.get().has("nextUri")).isTrue();
+            }
+        }
+    }
+
+    private Socket openSocket(RawClient client) throws IOException {
+        Socket socket = resources.register(
+                new Socket(InetAddress.getLoopbackAddress(), client.server().getPort()));
+        socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
+        return socket;
+    }
+
+    private RawClient startGateway(String... jvmOptions) throws IOException {
         ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of("gateway.hold-time", "20s"));
         resources.register(deployment::close);
         int port = LoopbackPorts.allocatePort();
@@ -87,19 +178,15 @@ class GatewayPageMemoryIT {
         Path configFile = Files.write(
                 directory.resolve("gateway.properties"),
                 properties.entrySet().stream().map(Object::toString).toList());
+        List<String> javaArguments = new ArrayList<>(List.of(jvmOptions));
+        javaArguments.addAll(List.of(
+                "-Xmx128m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-cp",
+                System.getProperty("java.class.path"),
+                "dev.bobbin.cli.Main"));
         resources.register(ChildProcess.startJava(
-                directory,
-                Map.of(),
-                List.of(
-                        "-Xmx128m",
-                        "-XX:+ExitOnOutOfMemoryError",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        "dev.bobbin.cli.Main"),
-                "node",
-                "gateway",
-                "--config",
-                configFile.toString())::close);
+                directory, Map.of(), javaArguments, "node", "gateway", "--config", configFile.toString())::close);
         RawClient client = new RawClient(URI.create("http://127.0.0.1:" + port));
         Await.until(
                 () -> catchThrowable(() -> client.getJson("/api/v1/clusters/c1").required("leader")) == null);
