@@ -23,6 +23,8 @@ import org.eclipse.jetty.util.Promise;
 
 /** A request that a {@link HttpServer} has matched to a route. */
 public final class HttpCall {
+    private static final String LEASE_ATTRIBUTE = ResponseBudget.Lease.class.getName();
+
     private final Request request;
     private final Map<String, String> pathParameters;
     private final int maxBodyBytes;
@@ -113,7 +115,13 @@ public final class HttpCall {
     public ResponseBudget.Lease openLease(ResponseBudget budget, String user) {
         ResponseBudget.Lease lease = budget.openLease(user);
         Request.addCompletionListener(request, _ -> lease.release());
+        request.setAttribute(LEASE_ATTRIBUTE, lease);
         return lease;
+    }
+
+    /** Returns the lease that an endpoint has opened for the response to {@code request}. */
+    static Optional<ResponseBudget.Lease> findLease(Request request) {
+        return Optional.ofNullable((ResponseBudget.Lease) request.getAttribute(LEASE_ATTRIBUTE));
     }
 
     /** Reads the body as UTF-8. It can be read once. */

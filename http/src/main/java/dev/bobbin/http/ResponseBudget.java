@@ -9,12 +9,20 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the heap that buffered responses take. A user may hold at most as much as stays free. Responses that exceed a quarter of
- * the budget share a separate quota, in which a user's first response may take all that is free. It is thread-safe.
+ * the budget share a separate quota, in which a user's first response may take all that is free. A large response that has moved to a
+ * file counts only toward a quota of disk space, which it reserves from the start. It is thread-safe.
  */
 public final class ResponseBudget {
     /** A socket's send buffer takes a response of this size at once, so it is never refused. */
     private static final long MAX_UNCOUNTED_BYTES = 16 << 10;
 
+    /** Above an ordinary page. */
+    private static final long MIN_SPILLABLE_BYTES = 4 << 20;
+
+    /** The ratio of the disk space to the largest response. */
+    private static final int DISK_FACTOR = 10;
+
+    private final UserQuota diskQuota;
     private final UserQuota ordinaryQuota;
     private final UserQuota oversizedQuota;
     private final long maxCountedBytes;
@@ -22,6 +30,7 @@ public final class ResponseBudget {
 
     /** @param maxLeaseBytes the largest size that is ever granted, and the limit of all oversized responses together */
     public ResponseBudget(long limitBytes, long maxLeaseBytes) {
+        diskQuota = new UserQuota(DISK_FACTOR * maxLeaseBytes);
         ordinaryQuota = new UserQuota(limitBytes);
         oversizedQuota = new UserQuota(maxLeaseBytes);
         maxCountedBytes = limitBytes / 4;
@@ -38,6 +47,9 @@ public final class ResponseBudget {
     }
 
     private boolean canGrant(String user, long sizeBytes) {
+        if (sizeBytes >= MIN_SPILLABLE_BYTES && !diskQuota.canAdd(user, sizeBytes)) {
+            return false;
+        }
         if (sizeBytes > maxCountedBytes && oversizedQuota.getUserBytes(user) == 0) {
             return sizeBytes <= oversizedQuota.getFreeBytes();
         }
@@ -48,6 +60,7 @@ public final class ResponseBudget {
     public final class Lease {
         private final String user;
         private long countedBytes;
+        private long diskBytes;
         private long requestedBytes;
         private boolean released;
 
@@ -68,6 +81,8 @@ public final class ResponseBudget {
                 }
                 countedBytes = sizeBytes;
                 getQuota(sizeBytes).addBytes(user, sizeBytes);
+                diskBytes = sizeBytes >= MIN_SPILLABLE_BYTES ? sizeBytes : 0;
+                diskQuota.addBytes(user, diskBytes);
                 return true;
             }
         }
@@ -112,7 +127,29 @@ public final class ResponseBudget {
             }
         }
 
+        boolean isSpillable() {
+            synchronized (ResponseBudget.this) {
+                return diskBytes > 0;
+            }
+        }
+
+        /** Keeps only the disk space, after the response has moved to a file. */
+        void releaseHeap() {
+            synchronized (ResponseBudget.this) {
+                returnHeapBytes();
+            }
+        }
+
         private void returnBytes() {
+            if (diskBytes > 0) {
+                diskQuota.addBytes(user, -diskBytes);
+                diskBytes = 0;
+                ResponseBudget.this.notifyAll();
+            }
+            returnHeapBytes();
+        }
+
+        private void returnHeapBytes() {
             if (countedBytes > 0) {
                 getQuota(countedBytes).addBytes(user, -countedBytes);
                 countedBytes = 0;

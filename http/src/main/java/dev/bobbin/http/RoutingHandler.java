@@ -1,8 +1,11 @@
 package dev.bobbin.http;
 
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.NodeConfig;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -22,12 +25,14 @@ final class RoutingHandler extends Handler.Abstract {
     private final BrowserRequestFilter browserFilter;
     private final int maxBodyBytes;
     private final Duration readTimeout;
+    private final Optional<Path> spillDirectory;
 
     RoutingHandler(Configuration configuration, Routes routes) {
         this.routes = routes;
         browserFilter = new BrowserRequestFilter(configuration);
         maxBodyBytes = Math.toIntExact(configuration.get(HttpConfig.MAX_BODY_SIZE));
         readTimeout = configuration.get(HttpConfig.REQUEST_READ_TIMEOUT);
+        spillDirectory = configuration.find(NodeConfig.DATA_DIRECTORY);
     }
 
     @Override
@@ -42,7 +47,12 @@ final class RoutingHandler extends Handler.Abstract {
             headers.put(HttpHeader.CONTENT_LENGTH, reply.body().length);
         }
         HeaderBudget.prepareResponse(request, response);
-        response.write(true, ByteBuffer.wrap(reply.body()), callback);
+        Optional<ResponseBudget.Lease> lease = HttpCall.findLease(request).filter(ResponseBudget.Lease::isSpillable);
+        if (lease.isPresent() && spillDirectory.isPresent() && reply.body().length > 0) {
+            new LargeBodyWriter(response, reply.body(), lease.get(), callback).startWriting(spillDirectory.get());
+        } else {
+            response.write(true, ByteBuffer.wrap(reply.body()), callback);
+        }
         return true;
     }
 

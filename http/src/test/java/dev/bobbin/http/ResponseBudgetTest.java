@@ -53,6 +53,23 @@ class ResponseBudgetTest {
     }
 
     @Test
+    void spilledResponsesDelayOnlyTheirOwnUser() {
+        ResponseBudget.Lease last = budget.openLease("slow");
+        for (int index = 0; index < 5; index++) {
+            last = budget.openLease("slow");
+            assertThat(last.tryResize(20 * MEGABYTE)).isTrue();
+            last.releaseHeap();
+        }
+        assertThat(budget.openLease("slow").tryResize(20 * MEGABYTE)).isFalse();
+
+        ResponseBudget.Lease other = budget.openLease("other");
+        assertThat(other.tryResize(20 * MEGABYTE)).isTrue();
+        other.release();
+        last.release();
+        assertThat(budget.openLease("slow").tryResize(20 * MEGABYTE)).isTrue();
+    }
+
+    @Test
     void responseThatNeverFitsFailsByName() {
         ResponseBudget.Lease lease = budget.openLease("user");
 

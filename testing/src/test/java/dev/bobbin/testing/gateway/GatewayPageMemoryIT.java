@@ -7,24 +7,31 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.io.Closer;
 import dev.bobbin.core.net.LoopbackPorts;
+import dev.bobbin.http.Json;
 import dev.bobbin.testing.process.ChildProcess;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -60,6 +67,38 @@ class GatewayPageMemoryIT {
                     .doesNotThrowAnyException();
         }
         assertThatCode(() -> client.withUser("bob").post("pages 1")).doesNotThrowAnyException();
+    }
+
+    /** Three pages of about 14 MB fill the memory for oversized responses. */
+    @Test
+    void unreadLargePagesBlockNoOtherUserAndStayIntact() throws Exception {
+        RawClient client = startGateway();
+        List<InputStream> unreadBodies = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            String user = "slow" + index;
+            String pagePath = RawClient.getNextPath(client.withUser(user).post("pages 1 1000000"));
+            HttpRequest request = HttpRequest.newBuilder(client.server().resolve(pagePath))
+                    .header("X-Trino-User", user)
+                    .build();
+            HttpResponse<InputStream> response;
+            do {
+                response = client.http().send(request, HttpResponse.BodyHandlers.ofInputStream());
+                resources.register(response.body());
+                assertThat(response.statusCode()).isEqualTo(200);
+            } while (response.headers().firstValueAsLong("Content-Length").orElseThrow() < 1_000_000);
+            unreadBodies.add(response.body());
+        }
+
+        JsonNode query = client.post("pages 1 1000000");
+        Optional<JsonNode> expectedRows = Stream.generate(
+                        () -> client.poll(query).get("data"))
+                .limit(30)
+                .filter(Objects::nonNull)
+                .findFirst();
+        assertThat(expectedRows.map(JsonNode::size)).contains(1_000_000);
+        for (InputStream body : unreadBodies) {
+            assertThat(Json.MAPPER.readTree(body).required("data")).isEqualTo(expectedRows.get());
+        }
     }
 
     /** The requests are incomplete, complete, or have many short headers. */
