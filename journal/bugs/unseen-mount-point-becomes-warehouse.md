@@ -9,4 +9,4 @@
 - **Failed attempts:** None. Rejected: a command that initializes a warehouse. Every set-up that follows the manual of 0.2.0 would fail, and
   a provisioning script that runs the command would initialize the mount point too.
 - **Cost:** A stale entry in `/etc/fstab` prevents a new catalog below it. The error names the entry.
-- **Test:** `DeclaredMountsTest`; `UnseenWarehouseTest` is expected to fail.
+- **Test:** `DeclaredMountsTest`, `CatalogMountsTest`; `UnseenWarehouseTest` is expected to fail.

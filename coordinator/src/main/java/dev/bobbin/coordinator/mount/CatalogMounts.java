@@ -35,6 +35,7 @@ public final class CatalogMounts implements MountChecks, AutoCloseable {
 
     private final Path dataDirectory;
     private final PeerRequests peers;
+    private final DeclaredMounts declaredMounts;
     private final Map<String, CatalogMount> mounts = new ConcurrentHashMap<>();
 
     /** A read of a network file system may block for as long as its server is down. */
@@ -42,6 +43,11 @@ public final class CatalogMounts implements MountChecks, AutoCloseable {
             Thread.ofPlatform().name("mount-check-", 0).daemon().factory());
 
     public CatalogMounts(Configuration configuration, RpcTransport transport) {
+        this(configuration, transport, DeclaredMounts.SYSTEM);
+    }
+
+    CatalogMounts(Configuration configuration, RpcTransport transport, DeclaredMounts declaredMounts) {
+        this.declaredMounts = declaredMounts;
         dataDirectory = configuration.get(NodeConfig.DATA_DIRECTORY);
         peers = new PeerRequests(configuration, transport);
     }
@@ -57,7 +63,7 @@ public final class CatalogMounts implements MountChecks, AutoCloseable {
         return () -> {
             mount.checkView();
             if (mount.getView().identity() == null) {
-                DeclaredMounts.SYSTEM.checkMounted(path);
+                declaredMounts.checkMounted(path);
             }
         };
     }

@@ -15,6 +15,8 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +68,27 @@ class CatalogMountsTest {
                         .beginCreateTable("key", "s", "t", definition, SaveMode.FAIL, List.of()))
                 .hasMessageContaining(MESSAGE + mountPoint);
         assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
+    void refusesANewCatalogUntilItsDeclaredFileSystemIsMounted() throws IOException {
+        String entry = "server:/export %s nfs".formatted(mountPoint.toRealPath());
+        DeclaredMounts mounts = new DeclaredMounts(
+                Files.writeString(dataDirectory.resolve("fstab"), entry),
+                Files.createFile(dataDirectory.resolve("mounts")));
+        Configuration configuration = Configuration.of(Map.of(
+                "node.host", "127.0.0.1",
+                "node.rpc-port", "1",
+                "node.coordinators", "127.0.0.1:1",
+                "node.data-directory", dataDirectory.toString(),
+                "catalog.lake.type", "iceberg",
+                "catalog.lake.location", mountPoint.toString()));
+        Catalogs catalogs = CatalogLoader.load(configuration, new CatalogMounts(configuration, transport, mounts));
+        assertThatThrownBy(catalogs.getCatalog("lake")::listSchemas).hasMessageContaining("has not mounted");
+        assertThat(mountPoint).isEmptyDirectory();
+
+        Files.writeString(mounts.activeMounts(), entry);
+        assertThat(catalogs.getCatalog("lake").listSchemas()).isEmpty();
     }
 
     private Catalogs loadCatalog(String type, DirectoryView peerDirectory) {
