@@ -25,7 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expression.Operation;
@@ -54,12 +56,21 @@ public record IcebergFilters(Types.StructType schema, List<Column> columns, Zone
 
     /** Returns an expression that is true for at least the rows for which {@code filter} is. */
     public Expression translateFilter(dev.bobbin.plan.expression.Expression filter) {
-        return translateFilter(filter, Expressions.alwaysTrue());
+        return new MisplacedTimestamps(listTimestampNames(), false)
+                .adjustFilter(translateFilter(filter, Expressions.alwaysTrue()));
     }
 
     /** Returns an expression that is true for at most the rows for which {@code filter} is. */
     public Expression translateStrictly(dev.bobbin.plan.expression.Expression filter) {
-        return translateFilter(filter, Expressions.alwaysFalse());
+        return new MisplacedTimestamps(listTimestampNames(), true)
+                .adjustFilter(translateFilter(filter, Expressions.alwaysFalse()));
+    }
+
+    private Set<String> listTimestampNames() {
+        return schema.fields().stream()
+                .filter(field -> field.type() instanceof Types.TimestampType)
+                .map(field -> ManifestScanner.getFieldName(field.fieldId()))
+                .collect(Collectors.toSet());
     }
 
     /** @param fallback stands for each part that Iceberg cannot express */

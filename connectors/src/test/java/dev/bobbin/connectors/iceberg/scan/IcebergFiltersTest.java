@@ -16,9 +16,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.DateTimeUtil;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -78,6 +82,33 @@ class IcebergFiltersTest {
                         .isEqualTo(expected);
             }
         }
+    }
+
+    /** The library puts the row in the previous partition. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 0, 999_998, 999_999})
+    void projectionsAreSafeForARowThatTheLibraryMisplaces(long literalOffsetMicros) {
+        long startMicros = toEpochMicros(Instant.parse("1969-12-01T00:00:00Z"));
+        PartitionSpec spec = PartitionSpec.builderFor(new Schema(rowType.fields()))
+                .month(ManifestScanner.getFieldName(1))
+                .build();
+        GenericRecord partition = GenericRecord.create(spec.partitionType());
+        partition.set(0, DateTimeUtil.microsToMonths(startMicros + 999_999));
+        COMPARISONS.forEach((operator, comparison) -> {
+            Expression filter = new Expression.Call(
+                    operator,
+                    List.of(
+                            new Expression.ColumnReference(0, LOCAL_TYPE),
+                            new Expression.Literal(LOCAL_TYPE, Value.of(startMicros + literalOffsetMicros))),
+                    SimpleType.BOOLEAN);
+            boolean expected = comparison.test(Long.compare(999_999, literalOffsetMicros));
+            var projection = expected
+                    ? Projections.inclusive(spec).project(filters.translateFilter(filter))
+                    : Projections.strict(spec).project(filters.translateStrictly(filter));
+            assertThat(new Evaluator(spec.partitionType(), projection).eval(partition))
+                    .as(operator)
+                    .isEqualTo(expected);
+        });
     }
 
     private static long toEpochMicros(Instant instant) {
