@@ -3,6 +3,7 @@ package dev.bobbin.planner.rewrite;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -103,18 +104,23 @@ final class SplitAggregation {
     private Expression addAverage(Aggregation average) {
         Type type = average.output().type();
         ColumnReference argument = average.arguments().getFirst();
-        Type sumType = type instanceof DecimalType decimal
+        // Integers are summed exactly, as in a single step.
+        Type termType = Types.isIntegral(argument.type()) ? new DecimalType(BIGINT_PRECISION, 0) : type;
+        Type sumType = termType instanceof DecimalType decimal
                 ? new DecimalType(DecimalType.MAX_PRECISION, decimal.scale())
                 : SimpleType.DOUBLE;
         Aggregation sum = new Aggregation(
-                allocator.allocate(sumType), AggregateNames.SUM, List.of(input.add(Calls.cast(argument, type))));
+                allocator.allocate(sumType), AggregateNames.SUM, List.of(input.add(Calls.cast(argument, termType))));
         Aggregation count =
                 new Aggregation(allocator.allocate(SimpleType.BIGINT), AggregateNames.COUNT, List.of(argument));
         Expression dividend = addSteps(sum.withFilter(average.filter()), AggregateNames.SUM);
         Expression divisor = Calls.cast(
                 addSteps(count.withFilter(average.filter()), AggregateNames.SUM),
                 type instanceof DecimalType ? new DecimalType(DecimalType.MAX_SHORT_PRECISION, 0) : type);
-        return new Call(Operators.DIVIDE, List.of(dividend, divisor), type);
+        return new Call(
+                Operators.DIVIDE,
+                List.of(type == SimpleType.DOUBLE ? Calls.cast(dividend, type) : dividend, divisor),
+                type);
     }
 
     /** Integers are summed as decimals, because the first step's sum may exceed 64 bits although the result does not. */

@@ -8,6 +8,18 @@ import org.junit.jupiter.api.Test;
 
 class PartialSumTest {
     @Test
+    void averageOfIntegersOverGroupingSetsSumsExactly() {
+        try (LocalEngine engine = LocalEngine.createWithTables(List.of())) {
+            StatementOutcome outcome = engine.execute("""
+                    SELECT DISTINCT avg(x) = 0.5
+                    FROM (VALUES (1, 1, 4611686018427387905), (1, 1, -4611686018427387904), (1, 1, 1), (1, 1, 0),
+                        (1, 1, 1), (1, 1, 0), (1, 1, 1), (1, 1, 0)) t(a, b, x)
+                    GROUP BY GROUPING SETS (a, b)""");
+            assertThat(outcome.toLines(true)).hasSize(2).endsWith("[true]");
+        }
+    }
+
+    @Test
     @ExpectedFailure("wide-sum-fails-in-first-step")
     void decimalSumOverGroupingSetsFailsOnlyIfItsResultOverflows() {
         try (LocalEngine engine = LocalEngine.createWithTables(List.of())) {
