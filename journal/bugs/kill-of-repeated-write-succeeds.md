@@ -6,7 +6,6 @@
 - **Cause:** The planner answers such a statement, so it has no change in the log, and counted as a read.
 - **Fix:** Every finished statement with an update type counts as committed, unless it only changes the session. That includes one that
   `IF EXISTS` or `IF NOT EXISTS` made unnecessary.
-- **Failed attempts:** None. The kill of a repeated `EXPLAIN ANALYZE` of a write still succeeds, without an effect, since its result has no
-  update type. An expected failure shows it.
+- **Failed attempts:** That missed a repeated `EXPLAIN ANALYZE` of a write, whose result has no update type. The planner now marks that result.
 - **Cost:** None.
-- **Test:** `TableCommitIT.writeThatAnEarlierRunCommittedCannotBeKilled`.
+- **Test:** `TableCommitIT.writeThatAnEarlierRunCommittedCannotBeKilled` and `analyzedWriteThatAnEarlierRunCommittedCannotBeKilled`.

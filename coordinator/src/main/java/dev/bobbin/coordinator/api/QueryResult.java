@@ -12,15 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param pageCount 0 if there are no rows
  * @param updateType Trino's name for a statement that is not a query, such as {@code USE}
  * @param warnings about files that the statement was to delete and has kept
+ * @param describesChange true for EXPLAIN ANALYZE of a write that found its change already made
  */
 public record QueryResult(
         List<Column> columns,
         long pageCount,
         @Nullable String updateType,
         @Nullable SessionUpdate sessionUpdate,
-        List<String> warnings) {
+        List<String> warnings,
+        boolean describesChange) {
     public QueryResult(
             List<Column> columns, long pageCount, @Nullable String updateType, @Nullable SessionUpdate sessionUpdate) {
-        this(columns, pageCount, updateType, sessionUpdate, List.of());
+        this(columns, pageCount, updateType, sessionUpdate, List.of(), false);
     }
 }

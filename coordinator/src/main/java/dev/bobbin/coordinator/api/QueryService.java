@@ -92,4 +92,10 @@ public interface QueryService {
 
     /** Logs whether the gateways drain this cluster, so that it can refuse the statements of a gateway whose settings are stale. */
     CompletableFuture<Void> setClusterDraining(boolean draining);
+
+    /** Logs the keys of statements that have left the gateways' queue or were canceled in it, in case their store does not show that. */
+    CompletableFuture<Void> addTombstones(List<String> keys);
+
+    /** Returns the first of {@code keys} that {@link #addTombstones} has logged. */
+    CompletableFuture<Optional<String>> findTombstone(List<String> keys);
 }

@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.api;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.http.protocol.StatementEffect;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,4 +28,5 @@ public record QueryStatus(
         @Nullable QueryResult result,
         @Nullable Failure failure,
         boolean resultUnread,
-        long millisSinceStart) {}
+        long millisSinceStart,
+        StatementEffect effect) {}

@@ -59,6 +59,7 @@ public final class ClientServer implements AutoCloseable {
         routes.add("DELETE", drainPath, guard.apply(call -> status.setDraining(call, false)));
         routes.add("PUT", CoordinatorPaths.CLUSTER_DRAIN, guard.apply(_ -> status.setClusterDraining(true)));
         routes.add("DELETE", CoordinatorPaths.CLUSTER_DRAIN, guard.apply(_ -> status.setClusterDraining(false)));
+        routes.add("POST", CoordinatorPaths.TOMBSTONES, guard.apply(status::addTombstones));
         MonitoringRoutes.addTo(routes, registry, status::findReadinessProblem);
         HttpServer.Options options = new HttpServer.Options(
                 false,

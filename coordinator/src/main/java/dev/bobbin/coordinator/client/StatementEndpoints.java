@@ -33,6 +33,7 @@ import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.SessionHeaders;
+import dev.bobbin.http.protocol.StatementEffect;
 import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.http.protocol.SubmissionTokens;
 import java.security.MessageDigest;
@@ -79,6 +80,13 @@ final class StatementEndpoints {
         if (call.findHeader(ProtocolHeaders.UNLESS_DRAINING).isPresent()
                 && ServiceCalls.await(service.isClusterDraining())) {
             return HttpReply.ofText(HttpStatus.CONFLICT_409, "The cluster is draining");
+        }
+        List<String> tombstoneKeys = call.getHeaders().getCSV(ProtocolHeaders.UNLESS_TOMBSTONE, false);
+        if (!tombstoneKeys.isEmpty()) {
+            Optional<String> tombstone = ServiceCalls.await(service.findTombstone(tombstoneKeys));
+            if (tombstone.isPresent()) {
+                return HttpReply.ofText(HttpStatus.GONE_410, tombstone.get());
+            }
         }
         try {
             Session session =
@@ -139,7 +147,29 @@ final class StatementEndpoints {
     }
 
     private HttpReply answerPoll(HttpCall call) throws InterruptedException {
-        QueryStatus initialStatus = authorizeRequest(call);
+        QueryStatus status = authorizeRequest(call);
+        return call.findHeader(ProtocolHeaders.CREDENTIALS_EXPIRED).isPresent()
+                ? answerExpiredPoll(call, status)
+                : startAndAnswerPoll(call, status);
+    }
+
+    /** Such a poll neither starts a registration nor keeps it. A detached one may still be started for an earlier poll. */
+    private HttpReply answerExpiredPoll(HttpCall call, QueryStatus status) throws InterruptedException {
+        if (!QuerySummary.UNPOLLED_REASON.equals(status.waitReason())) {
+            HttpReply reply = startAndAnswerPoll(call, status);
+            StatementEffect effect =
+                    ServiceCalls.await(service.getStatus(status.queryId())).effect();
+            return reply.withHeader(ProtocolHeaders.EFFECT, effect.name());
+        }
+        if (!SessionProperties.getValue(status.session(), SessionProperties.DETACHED)) {
+            return createPollReply(call, status).withHeader(ProtocolHeaders.EFFECT, StatementEffect.NONE.name());
+        }
+        // Clients do not pause between polls.
+        Thread.sleep(MAX_POLL_WAIT);
+        return createPollReply(call, status).withHeader(ProtocolHeaders.EFFECT, StatementEffect.UNKNOWN.name());
+    }
+
+    private HttpReply startAndAnswerPoll(HttpCall call, QueryStatus initialStatus) throws InterruptedException {
         QueryId queryId = initialStatus.queryId();
         if (getToken(call) < 0) {
             return answerSubmission(call, queryId);

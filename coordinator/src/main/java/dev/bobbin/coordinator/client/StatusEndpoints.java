@@ -189,6 +189,11 @@ final class StatusEndpoints {
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 
+    HttpReply addTombstones(HttpCall call) throws InterruptedException {
+        ServiceCalls.await(service.addTombstones(List.of(Json.MAPPER.readValue(call.readBody(), String[].class))));
+        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+    }
+
     private QuerySummary summarizeQuery(QueryStatus status) {
         QueryStatistics statistics = status.statistics();
         Failure failure = status.failure();

@@ -170,6 +170,16 @@ final class SchedulerQueryService implements QueryService {
         return callLeader(requests -> requests.setClusterDraining(draining));
     }
 
+    @Override
+    public CompletableFuture<Void> addTombstones(List<String> keys) {
+        return callLeader(requests -> requests.addTombstones(keys));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findTombstone(List<String> keys) {
+        return callLeader(requests -> CompletableFuture.completedFuture(requests.findTombstone(keys)));
+    }
+
     private CompletableFuture<Optional<byte[]>> readSpooledPage(
             PageKey key, PageLocation.InSpool location, LongPredicate admission) {
         // The size of a page is known only when its block has arrived, outside the heap.

@@ -95,8 +95,7 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
             case PlannedStatement.Change(PlannedChange change) -> new Commit(change);
             case PlannedStatement.NoChange none ->
                 new Answer(LoggedResults.encodeUpdate(queryId, none.updateType(), none.countsRows(), none.rowCount()));
-            case PlannedStatement.Rows rows ->
-                new Answer(LoggedResults.encodeRows(queryId, rows.columns(), rows.rows(), null));
+            case PlannedStatement.Rows rows -> new Answer(LoggedResults.encodeKnownRows(queryId, rows));
             case PlannedStatement.UpdateSession update ->
                 new Answer(new QueryFinished(
                         queryId, new QueryResult(List.of(), 0, update.updateType(), update.update()), List.of()));

@@ -8,6 +8,7 @@ import dev.bobbin.core.result.ResultEncoder;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.PlannedChange;
+import dev.bobbin.planner.statement.PlannedStatement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,22 @@ final class LoggedResults {
 
     static QueryFinished encodeRows(
             QueryId queryId, List<Column> columns, List<List<Value>> rows, @Nullable String updateType) {
-        List<byte[]> pages = ResultEncoder.encodeRows(Lists.transform(columns, Column::type), rows).stream()
+        List<byte[]> pages = encodePages(columns, rows);
+        return new QueryFinished(queryId, new QueryResult(columns, pages.size(), updateType, null), pages);
+    }
+
+    static QueryFinished encodeKnownRows(QueryId queryId, PlannedStatement.Rows rows) {
+        List<byte[]> pages = encodePages(rows.columns(), rows.rows());
+        return new QueryFinished(
+                queryId,
+                new QueryResult(rows.columns(), pages.size(), null, null, List.of(), rows.describesChange()),
+                pages);
+    }
+
+    private static List<byte[]> encodePages(List<Column> columns, List<List<Value>> rows) {
+        return ResultEncoder.encodeRows(Lists.transform(columns, Column::type), rows).stream()
                 .map(ResultEncoder.Page::json)
                 .toList();
-        return new QueryFinished(queryId, new QueryResult(columns, pages.size(), updateType, null), pages);
     }
 
     static QueryFinished encodeUpdate(QueryId queryId, String updateType, boolean countsRows, long rowCount) {
@@ -34,7 +47,12 @@ final class LoggedResults {
         return new QueryFinished(
                 finished.queryId(),
                 new QueryResult(
-                        result.columns(), result.pageCount(), result.updateType(), result.sessionUpdate(), warnings),
+                        result.columns(),
+                        result.pageCount(),
+                        result.updateType(),
+                        result.sessionUpdate(),
+                        warnings,
+                        result.describesChange()),
                 finished.pages());
     }
 }

@@ -33,6 +33,7 @@ import dev.bobbin.coordinator.state.LogRecord.StageReleased;
 import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
 import dev.bobbin.coordinator.state.LogRecord.TaskCommitted;
 import dev.bobbin.coordinator.state.LogRecord.TextDropped;
+import dev.bobbin.coordinator.state.LogRecord.TombstonesAdded;
 import dev.bobbin.coordinator.state.LogRecord.TrialPassed;
 import dev.bobbin.coordinator.state.LogRecord.TrialStarted;
 import dev.bobbin.coordinator.state.LogRecord.WinnerAbsent;
@@ -52,11 +53,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -72,6 +75,9 @@ public final class ClusterState {
     /** The number of tasks of ended queries whose attempts are kept. The history of older queries is dropped. */
     private static final long MAX_HISTORY_TASK_COUNT = 300_000;
 
+    /** Ten times the default capacity of the gateways' queue. The oldest tombstones are dropped. */
+    static final int MAX_TOMBSTONE_COUNT = 20_000;
+
     /** An immutable copy, which shares the state's immutable parts. */
     public record Snapshot(
             long logId,
@@ -85,6 +91,7 @@ public final class ClusterState {
             List<SpoolEndpoint> spoolNodes,
             List<String> drainingNodeIds,
             boolean clusterDraining,
+            List<String> tombstones,
             List<Chunk> chunks) {}
 
     private final Map<QueryId, Query> queries = new LinkedHashMap<>();
@@ -95,6 +102,7 @@ public final class ClusterState {
     private final SortedMap<String, WorkerInfo> knownWorkers = new TreeMap<>();
     private final SortedMap<String, SpoolEndpoint> spoolNodes = new TreeMap<>();
     private final SortedSet<String> drainingNodeIds = new TreeSet<>();
+    private final SequencedSet<String> tombstones = new LinkedHashSet<>();
     private final List<Chunk> chunks = new ArrayList<>();
     private @Nullable LeaderElected leader;
     private boolean clusterDraining;
@@ -117,6 +125,7 @@ public final class ClusterState {
         snapshot.spoolNodes().forEach(endpoint -> spoolNodes.put(endpoint.nodeId(), endpoint));
         drainingNodeIds.addAll(snapshot.drainingNodeIds());
         clusterDraining = snapshot.clusterDraining();
+        tombstones.addAll(snapshot.tombstones());
         chunks.addAll(snapshot.chunks());
     }
 
@@ -133,6 +142,7 @@ public final class ClusterState {
                 List.copyOf(spoolNodes.values()),
                 List.copyOf(drainingNodeIds),
                 clusterDraining,
+                List.copyOf(tombstones),
                 List.copyOf(chunks));
     }
 
@@ -215,6 +225,10 @@ public final class ClusterState {
         return clusterDraining;
     }
 
+    public boolean hasTombstone(String key) {
+        return tombstones.contains(key);
+    }
+
     public boolean isDraining(String nodeId) {
         return drainingNodeIds.contains(nodeId);
     }
@@ -291,6 +305,7 @@ public final class ClusterState {
             case DrainChanged drain when drain.draining() -> drainingNodeIds.add(drain.nodeId());
             case DrainChanged drain -> drainingNodeIds.remove(drain.nodeId());
             case ClusterDrainChanged(boolean draining) -> clusterDraining = draining;
+            case TombstonesAdded(List<String> keys) -> addTombstones(keys);
             case QueryRegistered registered ->
                 effects.queries()
                         .add(queries.computeIfAbsent(
@@ -390,6 +405,13 @@ public final class ClusterState {
             queries.values()
                     .forEach(query ->
                             applyForQuery(query.getId(), transitions, () -> transitions.updateEndpoints(query)));
+        }
+    }
+
+    private void addTombstones(List<String> keys) {
+        tombstones.addAll(keys);
+        while (tombstones.size() > MAX_TOMBSTONE_COUNT) {
+            tombstones.removeFirst();
         }
     }
 

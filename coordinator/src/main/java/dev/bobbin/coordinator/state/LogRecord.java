@@ -65,6 +65,9 @@ public sealed interface LogRecord {
     /** A copy of the gateways' drain of the whole cluster, for a gateway that cannot read it from their store. */
     record ClusterDrainChanged(boolean draining) implements LogRecord {}
 
+    /** Adds keys by which the gateways mark statements of their queue that must not be registered any more. */
+    record TombstonesAdded(List<String> keys) implements LogRecord {}
+
     /** The leader is about to resume these queries, which it had deferred. See {@link Resumption}. */
     record ResumptionStarted(List<QueryId> queryIds) implements LogRecord {}
 

@@ -290,7 +290,10 @@ public final class Query {
     /** Also true for a write that found its change already made, as by an earlier run under its {@code idempotency_key}. */
     public boolean hasCommittedChange() {
         QueryResult result = outcome == null ? null : outcome.result();
-        return result != null && (change != null || (result.updateType() != null && result.sessionUpdate() == null));
+        return result != null
+                && (change != null
+                        || result.describesChange()
+                        || (result.updateType() != null && result.sessionUpdate() == null));
     }
 
     public boolean needsCleanUp() {

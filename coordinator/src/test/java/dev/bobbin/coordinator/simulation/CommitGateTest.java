@@ -6,6 +6,7 @@ import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.http.protocol.CommitLeaseToken;
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,15 @@ class CommitGateTest {
         var _ = renewLease(renewLease(CommitLeaseToken.NONE));
         cluster.runUntilDone(client);
         assertThat(client.failure).isNull();
+        assertThat(cluster.catalog.isCommitted(client.queryId)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("commit-waits-for-gateway")
+    void aDetachedWriteCommitsWithoutAGateway() {
+        SimulatedClient client = cluster.submit(INSERT, SESSION.withProperties(Map.of("detached", "true")), 0L);
+        cluster.events.runFor(60_000);
+
         assertThat(cluster.catalog.isCommitted(client.queryId)).isTrue();
     }
 }

@@ -11,6 +11,7 @@ import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
 import dev.bobbin.coordinator.state.LogRecord.SpoolNodeRegistered;
 import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
 import dev.bobbin.coordinator.state.LogRecord.TaskCommitted;
+import dev.bobbin.coordinator.state.LogRecord.TombstonesAdded;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
@@ -24,6 +25,7 @@ import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.worker.protocol.AttemptStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,17 @@ class ClusterStateTest {
                 .containsExactly(AttemptState.SAVED, AttemptState.DISCARDED);
         assertThat(state.isGarbage(createAttemptId(1), 1)).isFalse();
         assertThat(state.isGarbage(createAttemptId(0), 1)).isTrue();
+    }
+
+    @Test
+    void aSnapshotKeepsTheLatestTombstones() {
+        apply(new TombstonesAdded(IntStream.range(0, ClusterState.MAX_TOMBSTONE_COUNT)
+                .mapToObj(Integer::toString)
+                .toList()));
+        state = new ClusterState(state.createSnapshot());
+        apply(new TombstonesAdded(List.of("latest")));
+
+        assertThat(List.of("0", "1", "latest")).filteredOn(state::hasTombstone).containsExactly("1", "latest");
     }
 
     @Test

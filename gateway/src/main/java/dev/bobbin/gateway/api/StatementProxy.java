@@ -24,6 +24,7 @@ import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.routing.StatementRoute;
 import dev.bobbin.gateway.security.Authenticator;
+import dev.bobbin.gateway.security.PollingClient;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
@@ -107,7 +108,10 @@ public final class StatementProxy {
     }
 
     public void addTo(Routes routes) {
-        routes.add("GET", StatementResponse.PAGE_PATH, call -> holdWhileStoreIsDown(call, this::getPage));
+        routes.add(
+                "GET",
+                StatementResponse.PAGE_PATH,
+                call -> holdWhileStoreIsDown(call, _ -> getPage(call, authenticator.identifyPollingClient(call))));
         routes.add("POST", StatementResponse.STATEMENT_PATH, this::postStatement);
         routes.add("HEAD", StatementResponse.PAGE_PATH, call -> holdWhileStoreIsDown(call, this::sendHeartbeat));
         routes.add("DELETE", StatementResponse.PAGE_PATH, call -> holdWhileStoreIsDown(call, this::cancelQuery));
@@ -116,7 +120,12 @@ public final class StatementProxy {
         routes.add(
                 "DELETE",
                 QueuedQuery.PATH,
-                call -> holdWhileStoreIsDown(call, _ -> cancelQueued(call, call.getPathParameter("slug"))));
+                call -> holdWhileStoreIsDown(
+                        call,
+                        _ -> cancelQueued(
+                                call,
+                                authenticator.identifyPollingClient(call).principal(),
+                                call.getPathParameter("slug"))));
         routes.add("GET", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::attachQuery));
         routes.add("HEAD", StatementResponse.ATTACH_PATH, this::acknowledgeHeartbeat);
         routes.add("DELETE", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::cancelAttached));
@@ -222,10 +231,10 @@ public final class StatementProxy {
         return dispatcher.dispatch(route, () -> Optional.of(statement));
     }
 
-    private HttpReply getPage(HttpCall call) throws InterruptedException {
-        Principal principal = authenticator.authenticate(call);
+    private HttpReply getPage(HttpCall call, PollingClient client) throws InterruptedException {
+        Principal principal = client.principal();
         ResponseBudget.Lease lease = call.openLease(pageBudget, principal.user());
-        OutgoingRequest request = createRequest(call, principal).withResponseAdmission(lease::tryResize);
+        OutgoingRequest request = createRequest(call, client).withResponseAdmission(lease::tryResize);
         Cluster cluster = getOwner(call.getQueryId());
         Optional<HttpReply> reply = cluster.getLeader()
                 .send(
@@ -234,7 +243,7 @@ public final class StatementProxy {
                         () -> cancellations.deliverBeforePoll(call.getQueryId())
                                 && dispatcher.admitStart(cluster, call.getQueryId(), request.headers()));
         if (reply.isEmpty()) {
-            if (call.getPath().endsWith("/0")) {
+            if (call.getPath().endsWith("/0") && !client.expired()) {
                 starts.addStart(cluster, call.getQueryId(), request.headers());
             }
             if (cluster.getLiveQueries().isStartBlocked(call.getQueryId())
@@ -256,6 +265,11 @@ public final class StatementProxy {
         if (reply.get().headers().contains(ProtocolHeaders.LAST_RESPONSE)) {
             recordEnd(cluster, call.getQueryId());
         }
+        if (client.expired()) {
+            boolean submission = SubmissionTokens.isSubmission(call.getPathParameter("token"));
+            return relay(OutcomeFilter.filterReply(reply.get(), submission)
+                    .orElseThrow(() -> authenticator.createRefusal(call)));
+        }
         return relay(reply.get());
     }
 
@@ -275,20 +289,32 @@ public final class StatementProxy {
 
     private HttpReply pollQueued(HttpCall call) throws InterruptedException {
         String slug = call.getPathParameter("slug");
+        PollingClient client = authenticator.identifyPollingClient(call);
+        Principal principal = client.principal();
+        if (client.expired()) {
+            QueuedQueryHandle query = getQueuedQuery(call, principal, slug);
+            if (!query.startsOnAttach()) {
+                // It starts only on a poll with valid credentials.
+                throw authenticator.createRefusal(call);
+            }
+            return queue.awaitReply(query, MAX_POLL_WAIT);
+        }
         try {
-            return queue.poll(getQueuedQuery(call, slug), MAX_POLL_WAIT);
+            return queue.poll(getQueuedQuery(call, principal, slug), MAX_POLL_WAIT);
         } catch (StoreUnavailableException e) {
-            Principal principal = authenticator.authenticate(call);
             queue.deferStart(call.getQueryId(), slug, principal.admin() ? null : principal.user());
             throw e;
         }
     }
 
     private HttpReply attachQuery(HttpCall call) throws InterruptedException {
+        Principal principal = authenticator.authenticate(call);
         QueryId queryId = call.getQueryId();
         HttpReply reply;
         try {
-            reply = hasQueueId(call) ? attachQueued(call) : getPage(call);
+            reply = hasQueueId(call)
+                    ? attachQueued(call, principal)
+                    : getPage(call, new PollingClient(principal, false));
         } catch (HttpStatusException e) {
             reply = e.getReply();
         }
@@ -298,8 +324,8 @@ public final class StatementProxy {
                 : reply;
     }
 
-    private HttpReply attachQueued(HttpCall call) throws InterruptedException {
-        QueuedQueryHandle query = getQueuedQuery(call, null);
+    private HttpReply attachQueued(HttpCall call, Principal principal) throws InterruptedException {
+        QueuedQueryHandle query = getQueuedQuery(call, principal, null);
         Optional<QueueOutcome> outcome = queue.awaitOutcome(query, MAX_POLL_WAIT);
         if (outcome.isEmpty()) {
             return queue.failAfterStoreOutage(query, false)
@@ -319,13 +345,13 @@ public final class StatementProxy {
 
     /** A client stops its heartbeats after three failures, and a new leader restarts the abandonment timer anyway. */
     private HttpReply sendHeartbeat(HttpCall call) throws InterruptedException {
-        OutgoingRequest request = createRequest(call);
+        OutgoingRequest request = createRequest(call, new PollingClient(authenticator.authenticate(call), false));
         Optional<HttpReply> reply = getOwner(call.getQueryId()).getLeader().sendOnce(request, Deadline.after(holdTime));
         return HttpReply.ofStatus(reply.map(HttpReply::status).orElse(HttpStatus.OK_200));
     }
 
     private HttpReply cancelQuery(HttpCall call) throws InterruptedException {
-        OutgoingRequest request = createRequest(call);
+        OutgoingRequest request = createRequest(call, authenticator.identifyPollingClient(call));
         Cluster cluster = getOwner(call.getQueryId());
         if (call.getPathParameter("token").equals(Long.toString(SubmissionTokens.END))) {
             // A client that closes submit_query after it has the ID ends only its call, as the last poll does.
@@ -337,10 +363,10 @@ public final class StatementProxy {
     }
 
     private HttpReply cancelAttached(HttpCall call) throws InterruptedException {
-        if (hasQueueId(call)) {
-            return cancelQueued(call, null);
-        }
         Principal principal = authenticator.authenticate(call);
+        if (hasQueueId(call)) {
+            return cancelQueued(call, principal, null);
+        }
         QueryId queryId = call.getQueryId();
         HttpReply reply = cancelInCluster(
                 getOwner(queryId), queryId, QueryApi.createRequest("POST", queryId + "/cancel", principal));
@@ -349,11 +375,11 @@ public final class StatementProxy {
     }
 
     /** Java clients ignore the status of a cancellation, so one that the store fails is repeated here. */
-    private HttpReply cancelQueued(HttpCall call, @Nullable String slug) throws InterruptedException {
-        Principal principal = authenticator.authenticate(call);
+    private HttpReply cancelQueued(HttpCall call, Principal principal, @Nullable String slug)
+            throws InterruptedException {
         Optional<QueueOutcome> registration;
         try {
-            registration = queue.failIfWaiting(getQueuedQuery(call, slug), QueryQueue.CANCELLATION);
+            registration = queue.failIfWaiting(getQueuedQuery(call, principal, slug), QueryQueue.CANCELLATION);
         } catch (StoreUnavailableException e) {
             queue.deferCancellation(call.getQueryId(), slug, principal.admin() ? null : principal.user());
             throw e;
@@ -415,8 +441,7 @@ public final class StatementProxy {
         return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
     }
 
-    private QueuedQueryHandle getQueuedQuery(HttpCall call, @Nullable String slug) throws InterruptedException {
-        Principal principal = authenticator.authenticate(call);
+    private QueuedQueryHandle getQueuedQuery(HttpCall call, Principal principal, @Nullable String slug) {
         QueryId queryId = call.getQueryId();
         QueuedQueryHandle query = queue.find(queryId)
                 .filter(candidate -> candidate.matchesSlug(slug))
@@ -434,12 +459,12 @@ public final class StatementProxy {
                                 .formatted(queryId, queryId.getClusterId())));
     }
 
-    private OutgoingRequest createRequest(HttpCall call) throws InterruptedException {
-        return createRequest(call, authenticator.authenticate(call));
-    }
-
-    private OutgoingRequest createRequest(HttpCall call, Principal principal) {
-        HttpFields headers = principal.createOwnerHeaders().add(ProtocolHeaders.BASE_URI, getBaseUri(call));
+    private OutgoingRequest createRequest(HttpCall call, PollingClient client) {
+        HttpFields.Mutable headers =
+                client.principal().createOwnerHeaders().add(ProtocolHeaders.BASE_URI, getBaseUri(call));
+        if (client.expired()) {
+            headers.add(ProtocolHeaders.CREDENTIALS_EXPIRED, "true");
+        }
         return new OutgoingRequest(call.getMethod(), getPathAndQuery(call), headers, "");
     }
 

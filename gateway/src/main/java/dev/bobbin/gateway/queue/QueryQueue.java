@@ -78,6 +78,7 @@ public final class QueryQueue implements AutoCloseable {
     private final Duration failoverTimeout;
     private final DeferredRequests deferredRequests;
     private final ResolvedQueries resolvedQueries;
+    private final TombstonePublisher tombstones;
     private final Map<QueryId, Entry> entries = new ConcurrentHashMap<>();
     private final Cache<QueryId, Boolean> knownOutcomeIds =
             Caffeine.newBuilder().expireAfterAccess(CLEANUP_INTERVAL).build();
@@ -104,6 +105,7 @@ public final class QueryQueue implements AutoCloseable {
         failoverTimeout = configuration.get(GatewayConfig.FAILOVER_TIMEOUT);
         deferredRequests = new DeferredRequests(configuration.get(NodeConfig.DATA_DIRECTORY), capacity);
         resolvedQueries = new ResolvedQueries(configuration.get(NodeConfig.DATA_DIRECTORY));
+        tombstones = new TombstonePublisher(clusters, resolvedQueries, deferredRequests, timeout);
         dispatchTask = new PeriodicTask("dispatch-queue", DISPATCH_INTERVAL, this::runDispatchPass).start();
     }
 
@@ -207,7 +209,8 @@ public final class QueryQueue implements AutoCloseable {
      *
      * @param needsClient whether the query starts only if this client polls it again
      */
-    public Optional<HttpReply> failAfterStoreOutage(QueuedQueryHandle query, boolean needsClient) {
+    public Optional<HttpReply> failAfterStoreOutage(QueuedQueryHandle query, boolean needsClient)
+            throws InterruptedException {
         Duration outage = getStoreOutageDuration();
         if (outage.compareTo(failoverTimeout) <= 0
                 || (!needsClient && query.getAge().compareTo(timeout) <= 0)) {
@@ -246,9 +249,16 @@ public final class QueryQueue implements AutoCloseable {
                 deferredRequests.addStart(new DeferredRequests.Request(query.queryId(), null, null), true);
             }
         }
-        return awaitOutcome(query, maxWait)
-                .map(QueueOutcome::toReply)
-                .or(() -> failAfterStoreOutage(query, !query.detached()))
+        return awaitReply(query, maxWait);
+    }
+
+    /** Like {@link #poll}, but does not request the start of a detached query. */
+    public HttpReply awaitReply(QueuedQueryHandle query, Duration maxWait) throws InterruptedException {
+        Optional<QueueOutcome> outcome = awaitOutcome(query, maxWait);
+        if (outcome.isPresent()) {
+            return outcome.get().toReply();
+        }
+        return failAfterStoreOutage(query, !query.detached())
                 .orElseGet(() -> createWaitResponse(query).continueAt(query.getPollUri()));
     }
 
@@ -277,20 +287,26 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     /** Fails the query if it still waits. Returns its outcome if a cluster has registered it, and empty if it will never run. */
-    public Optional<QueueOutcome> failIfWaiting(QueuedQueryHandle query, Failure failure) {
-        return failQuery(query, failure)
-                ? Optional.empty()
-                : store.findOutcome(query.queryId()).filter(outcome -> outcome.clusterQueryId() != null);
+    public Optional<QueueOutcome> failIfWaiting(QueuedQueryHandle query, Failure failure) throws InterruptedException {
+        if (failQuery(query, failure)) {
+            if (query.startsOnAttach()) {
+                tombstones.publishToAll();
+            }
+            return Optional.empty();
+        }
+        return store.findOutcome(query.queryId()).filter(outcome -> outcome.clusterQueryId() != null);
     }
 
     /**
-     * Cancels the query when the store is available again, before this gateway dispatches or starts it. The queue's capacity
-     * bounds the number of such requests, whose query may not exist.
+     * Cancels the query when the store is available again, before this gateway dispatches or starts it. Meanwhile the clusters
+     * refuse it. The queue's capacity bounds the number of such requests, whose query may not exist.
      */
-    public void deferCancellation(QueryId queryId, @Nullable String slug, @Nullable String requiredOwner) {
+    public void deferCancellation(QueryId queryId, @Nullable String slug, @Nullable String requiredOwner)
+            throws InterruptedException {
         DeferredRequests.Request cancellation = new DeferredRequests.Request(queryId, slug, requiredOwner);
         Entry entry = entries.get(queryId);
         deferredRequests.addCancellation(cancellation, entry != null && cancellation.isAuthorized(entry.query()));
+        tombstones.publishToAll();
     }
 
     /** Records the poll of a query that the store could not load. If it is detached, it then starts without its client. */
@@ -302,9 +318,9 @@ public final class QueryQueue implements AutoCloseable {
     private void applyDeferredCancellations() throws InterruptedException {
         for (DeferredRequests.Request cancellation : deferredRequests.listCancellations()) {
             try {
-                Optional<QueueOutcome> registration = find(cancellation.queryId())
-                        .filter(cancellation::isAuthorized)
-                        .flatMap(query -> failIfWaiting(query, CANCELLATION));
+                Optional<QueuedQueryHandle> query = find(cancellation.queryId()).filter(cancellation::isAuthorized);
+                Optional<QueueOutcome> registration =
+                        query.isPresent() ? failIfWaiting(query.get(), CANCELLATION) : Optional.empty();
                 Optional<Cluster> cluster = registration.flatMap(this::findCluster);
                 if (cluster.isEmpty()
                         || sendToLeader(
@@ -509,6 +525,14 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     private void resolveQuery(QueuedQueryHandle query, HttpReply reply) throws InterruptedException {
+        if (reply.status() == HttpStatus.GONE_410) {
+            if (reply.getText().equals(TombstoneKeys.formatOutcomeKey(query.queryId()))) {
+                failRestoredQuery(query.queryId());
+            } else {
+                failQuery(query, CANCELLATION);
+            }
+            return;
+        }
         if (reply.status() != HttpStatus.OK_200) {
             throw new BobbinException(
                     StandardErrorCode.GENERIC_INTERNAL_ERROR,
@@ -528,7 +552,7 @@ public final class QueryQueue implements AutoCloseable {
             Optional<Cluster> cluster = findCluster(outcome);
             if (startRequested && cluster.isPresent() && !deferredRequests.hasCancellation(query.queryId())) {
                 // The start must not depend on a further use of the store. The next pass repeats and completes it.
-                var _ = sendStart(cluster.get(), outcome);
+                var _ = sendStart(cluster.get(), query.queryId(), outcome);
             }
         } else {
             // If the cancellation fails, the registration expires unpolled.
@@ -590,14 +614,16 @@ public final class QueryQueue implements AutoCloseable {
             }
             Optional<QueueOutcome> outcome = store.findOutcome(queryId);
             Optional<Cluster> cluster = outcome.flatMap(this::findCluster);
-            if (cluster.isEmpty() || sendStart(cluster.get(), outcome.orElseThrow())) {
+            if (cluster.isEmpty() || sendStart(cluster.get(), queryId, outcome.orElseThrow())) {
                 store.completeStart(queryId);
             }
         }
     }
 
-    private boolean sendStart(Cluster cluster, QueueOutcome outcome) throws InterruptedException {
-        return dispatcher.admitStart(cluster, requireNonNull(outcome.clusterQueryId()), HttpFields.EMPTY)
+    private boolean sendStart(Cluster cluster, QueryId queryId, QueueOutcome outcome) throws InterruptedException {
+        resolvedQueries.addDetached(queryId);
+        return tombstones.publishTo(cluster)
+                && dispatcher.admitStart(cluster, requireNonNull(outcome.clusterQueryId()), HttpFields.EMPTY)
                 && sendToLeader(
                         cluster,
                         OutgoingRequest.of(
@@ -619,6 +645,7 @@ public final class QueryQueue implements AutoCloseable {
     @Override
     public void close() {
         dispatchTask.close();
+        tombstones.close();
         resolvedQueries.saveIfChanged();
     }
 }

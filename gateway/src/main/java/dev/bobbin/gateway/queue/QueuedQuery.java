@@ -28,12 +28,15 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
             DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     static QueuedQuery create(ClientStatement statement) {
-        String time =
-                ID_TIME_FORMAT.format(Instant.ofEpochMilli(statement.session().startEpochMillis()));
+        String time = formatIdPrefix(statement.session().startEpochMillis());
         return new QueuedQuery(
                 new QueryId(time + "_" + createRandomHex(8) + "_" + ClusterDefinition.GATEWAY_ID),
                 createRandomHex(16),
                 statement);
+    }
+
+    static String formatIdPrefix(long epochMillis) {
+        return ID_TIME_FORMAT.format(Instant.ofEpochMilli(epochMillis));
     }
 
     private static String createRandomHex(int byteCount) {
@@ -59,11 +62,13 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
 
     /** A restored store can dispatch a detached statement again, so its ID is its default idempotency key. */
     ClientStatement createClusterStatement() {
+        ClientStatement conditional =
+                statement.withHeader(ProtocolHeaders.UNLESS_TOMBSTONE, String.join(",", TombstoneKeys.listKeys(this)));
         return SessionProperties.getValue(statement.session(), SessionProperties.DETACHED)
                         && SessionProperties.getValue(statement.session(), SessionProperties.IDEMPOTENCY_KEY)
                                 .isEmpty()
-                ? statement.withHeader(
+                ? conditional.withHeader(
                         ProtocolHeaders.SESSION, SessionProperties.IDEMPOTENCY_KEY.name() + "=" + queryId)
-                : statement;
+                : conditional;
     }
 }

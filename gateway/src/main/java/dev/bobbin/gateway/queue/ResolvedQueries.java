@@ -28,7 +28,13 @@ final class ResolvedQueries {
 
     /** The store must have the outcome of {@code query}. */
     synchronized void addIfDetached(QueuedQueryHandle query) {
-        changed |= query.startsOnAttach() && queryIds.add(query.queryId());
+        if (query.startsOnAttach()) {
+            addDetached(query.queryId());
+        }
+    }
+
+    synchronized void addDetached(QueryId queryId) {
+        changed |= queryIds.add(queryId);
         if (queryIds.size() > MAX_QUERY_COUNT) {
             queryIds.removeFirst();
         }
@@ -36,6 +42,13 @@ final class ResolvedQueries {
 
     synchronized boolean contains(QueryId queryId) {
         return queryIds.contains(queryId);
+    }
+
+    synchronized List<QueryId> listCreatedSince(long epochMillis) {
+        String minId = QueuedQuery.formatIdPrefix(epochMillis);
+        return queryIds.stream()
+                .filter(queryId -> queryId.value().compareTo(minId) >= 0)
+                .toList();
     }
 
     synchronized void saveIfChanged() {

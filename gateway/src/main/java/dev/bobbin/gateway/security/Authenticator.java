@@ -3,8 +3,13 @@ package dev.bobbin.gateway.security;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
@@ -17,8 +22,11 @@ import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.protocol.ProtocolHeaders;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -28,12 +36,22 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     private static final String BASIC = "Basic ";
     private static final String BEARER = "Bearer ";
+    private static final int MAX_RECENT_CREDENTIAL_COUNT = 10_000;
     /** A user name travels in a header, which must not change it. */
     private static final Pattern USER_NAME = Pattern.compile("[!-~]([ -~]{0,254}[!-~])?");
 
     private final @Nullable ReloadingFile<PasswordFile> passwords;
     private final @Nullable ReloadingFile<JwtVerifier> tokens;
     private final UserRoles roles;
+
+    /** The users of the credentials in recent polls, which a changed password or signing key no longer verifies. */
+    private final Cache<HashCode, String> recentUsers = Caffeine.newBuilder()
+            .maximumSize(MAX_RECENT_CREDENTIAL_COUNT)
+            .expireAfterAccess(Duration.ofMinutes(15))
+            .build();
+
+    private final HashFunction cacheKeyFunction =
+            Hashing.hmacSha256(UUID.randomUUID().toString().getBytes(UTF_8));
 
     /** @throws ConfigurationException if the configuration would expose the deployment */
     public Authenticator(Configuration configuration) {
@@ -90,26 +108,54 @@ public final class Authenticator {
 
     /** @throws HttpStatusException with status 401 if the credentials are missing or invalid */
     public Principal authenticate(HttpCall call) throws InterruptedException {
+        return getPrincipal(findValidUser(call).orElseThrow(() -> createRefusal(call)));
+    }
+
+    /** Like {@link #authenticate}, but also identifies a client whose credentials have expired or were revoked while it polled. */
+    public PollingClient identifyPollingClient(HttpCall call) throws InterruptedException {
         if (!isEnabled()) {
-            return getPrincipal(call.findHeader(ProtocolHeaders.USER).orElse("anonymous"));
+            return new PollingClient(authenticate(call), false);
         }
-        Optional<String> authorization = call.findHeader(HttpHeader.AUTHORIZATION.asString());
-        Optional<String> user = verifyCredentials(authorization.orElse("")).filter(USER_NAME.asMatchPredicate());
-        if (user.isPresent()) {
-            return getPrincipal(user.get());
-        }
+        String authorization = getAuthorization(call);
+        HashCode cacheKey = cacheKeyFunction.hashString(authorization, UTF_8);
+        Optional<String> validUser = findValidUser(call);
+        validUser.ifPresent(user -> recentUsers.put(cacheKey, user));
+        String user = validUser
+                .or(() -> Optional.ofNullable(recentUsers.getIfPresent(cacheKey)))
+                .or(() -> verifyToken(authorization, JwtVerifier::verifyExpired).filter(USER_NAME.asMatchPredicate()))
+                .orElseThrow(() -> createRefusal(call));
+        return new PollingClient(getPrincipal(user), validUser.isEmpty());
+    }
+
+    /** Returns the exception with status 401 for a request without valid credentials. */
+    public HttpStatusException createRefusal(HttpCall call) {
         HttpReply reply = HttpReply.ofText(
                 HttpStatus.UNAUTHORIZED_401,
-                authorization.isEmpty() ? "Authentication is required" : "Invalid credentials");
-        throw new HttpStatusException(reply.withHeader(
+                getAuthorization(call).isEmpty() ? "Authentication is required" : "Invalid credentials");
+        return new HttpStatusException(reply.withHeader(
                 HttpHeader.WWW_AUTHENTICATE.asString(),
                 passwords != null ? "Basic realm=\"Bobbin\"" : "Bearer realm=\"Bobbin\""));
     }
 
+    private static String getAuthorization(HttpCall call) {
+        return call.findHeader(HttpHeader.AUTHORIZATION.asString()).orElse("");
+    }
+
+    private Optional<String> findValidUser(HttpCall call) throws InterruptedException {
+        return isEnabled()
+                ? verifyCredentials(getAuthorization(call)).filter(USER_NAME.asMatchPredicate())
+                : Optional.of(call.findHeader(ProtocolHeaders.USER).orElse("anonymous"));
+    }
+
+    private Optional<String> verifyToken(
+            String authorization, BiFunction<JwtVerifier, String, Optional<String>> verification) {
+        return tokens != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? verification.apply(
+                        tokens.get(), authorization.substring(BEARER.length()).strip())
+                : Optional.empty();
+    }
+
     private Optional<String> verifyCredentials(String authorization) throws InterruptedException {
-        if (tokens != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
-            return tokens.get().verify(authorization.substring(BEARER.length()).strip());
-        }
         if (passwords != null && authorization.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
             String encoded = authorization.substring(BASIC.length()).strip();
             if (BaseEncoding.base64().canDecode(encoded)) {
@@ -121,7 +167,7 @@ public final class Authenticator {
                 }
             }
         }
-        return Optional.empty();
+        return verifyToken(authorization, JwtVerifier::verify);
     }
 
     /** Browsers send UTF-8, and the JDBC and Python clients send ISO 8859-1. */

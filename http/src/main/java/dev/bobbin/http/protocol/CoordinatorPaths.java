@@ -4,6 +4,9 @@ package dev.bobbin.http.protocol;
 public final class CoordinatorPaths {
     public static final String CLUSTER = "/v1/cluster";
     public static final String CLUSTER_DRAIN = CLUSTER + "/drain";
+    /** A POST adds the keys in its JSON array; see {@link ProtocolHeaders#UNLESS_TOMBSTONE}. */
+    public static final String TOMBSTONES = CLUSTER + "/tombstones";
+
     public static final String QUERIES = "/v1/query";
     public static final String NODES = "/v1/node";
 

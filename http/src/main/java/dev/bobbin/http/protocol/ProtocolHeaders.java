@@ -29,17 +29,23 @@ public final class ProtocolHeaders {
     public static final String BASE_URI = "X-Bobbin-Base-Uri";
     /** In a request: the query must belong to this user. It is absent for an administrator. */
     public static final String REQUIRED_OWNER = "X-Bobbin-Required-Owner";
+    /** In a poll: its credentials are no longer valid, so it must not start the query. */
+    public static final String CREDENTIALS_EXPIRED = "X-Bobbin-Credentials-Expired";
     /** In a POST: the time that the statement has waited in the gateway, which also renews the cluster's commit lease. */
     public static final String GATEWAY_WAIT_MILLIS = "X-Bobbin-Gateway-Wait-Millis";
     /** In a POST: the client is sent the ID of the started query instead of its result. */
     public static final String SUBMIT_ONLY = "X-Bobbin-Submit-Only";
     /** In a POST: the gateway may have missed a drain, so a draining cluster answers with status 409. */
     public static final String UNLESS_DRAINING = "X-Bobbin-Unless-Draining";
+    /** In a POST: a list of keys. A cluster that has the tombstone of one answers with status 410 and that key. */
+    public static final String UNLESS_TOMBSTONE = "X-Bobbin-Unless-Tombstone";
 
     /** In the response to a POST: the ID of the registered query. It is absent if the query was refused. */
     public static final String QUERY_ID = "X-Bobbin-Query-Id";
     /** In the response to a POST: the query was refused for a reason that another cluster may not have. */
     public static final String CLUSTER_REFUSAL = "X-Bobbin-Cluster-Refusal";
+    /** In the response to a poll with {@link #CREDENTIALS_EXPIRED}: the {@link StatementEffect} unless a later poll starts the query. */
+    public static final String EFFECT = "X-Bobbin-Effect";
     /** In a response: it has no {@code nextUri}. */
     public static final String LAST_RESPONSE = "X-Bobbin-Last-Response";
 

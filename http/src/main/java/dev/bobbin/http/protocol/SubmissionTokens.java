@@ -8,4 +8,8 @@ public final class SubmissionTokens {
     public static final long END = -1;
 
     private SubmissionTokens() {}
+
+    public static boolean isSubmission(String token) {
+        return token.equals(Long.toString(START)) || token.equals(Long.toString(END));
+    }
 }

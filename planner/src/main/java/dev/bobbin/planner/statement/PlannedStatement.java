@@ -36,8 +36,17 @@ public sealed interface PlannedStatement {
         }
     }
 
-    /** Return rows that are already known, as for EXPLAIN, SHOW and constant queries. */
-    public record Rows(List<Column> columns, List<List<Value>> rows) implements PlannedStatement {}
+    /**
+     * Return rows that are already known, as for EXPLAIN, SHOW and constant queries.
+     *
+     * @param describesChange true for EXPLAIN ANALYZE of a {@link NoChange}
+     */
+    public record Rows(List<Column> columns, List<List<Value>> rows, boolean describesChange)
+            implements PlannedStatement {
+        public Rows(List<Column> columns, List<List<Value>> rows) {
+            this(columns, rows, false);
+        }
+    }
 
     /** Change the client's session. {@code updateType} is Trino's name for the statement, such as {@code USE}. */
     public record UpdateSession(String updateType, SessionUpdate update) implements PlannedStatement {}

@@ -78,11 +78,14 @@ final class QueryStatements {
             return new Rows(List.of(new Column("Valid", SimpleType.BOOLEAN)), List.of(List.of(Value.of(true))));
         }
         PlannedStatement planned = change.orElseGet(() -> optimizeQuery(getQuery(target), target.context(), false));
-        return createPlanRows(describePlan(planned, target.context()));
+        return createPlanRows(describePlan(planned, target.context()), false);
     }
 
-    private static Rows createPlanRows(String text) {
-        return new Rows(List.of(new Column("Query Plan", VarcharType.VARCHAR)), List.of(List.of(Value.of(text))));
+    private static Rows createPlanRows(String text, boolean describesChange) {
+        return new Rows(
+                List.of(new Column("Query Plan", VarcharType.VARCHAR)),
+                List.of(List.of(Value.of(text))),
+                describesChange);
     }
 
     static PlannedStatement planExplainAnalyze(
@@ -99,7 +102,7 @@ final class QueryStatements {
         }
         if (change.get() instanceof PlannedStatement.NoChange none) {
             return createPlanRows(
-                    "%s with nothing to change; row count: %s".formatted(none.updateType(), none.rowCount()));
+                    "%s with nothing to change; row count: %s".formatted(none.updateType(), none.rowCount()), true);
         }
         if (!(change.get() instanceof PlannedStatement.Write(PlannedChange planned, PlannedStatement.Query files))) {
             throw createNotSupportedError(target.statement(), "EXPLAIN ANALYZE of a change that writes no rows");

@@ -11,7 +11,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.testing.ClusterObserver;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import java.io.File;
@@ -102,7 +101,6 @@ class TableCommitIT {
     }
 
     @Test
-    @ExpectedFailure("kill-of-repeated-explain-analyze-succeeds")
     void analyzedWriteThatAnEarlierRunCommittedCannotBeKilled() throws Exception {
         assertRepetitionCannotBeKilled("EXPLAIN ANALYZE " + getInsert(table));
     }

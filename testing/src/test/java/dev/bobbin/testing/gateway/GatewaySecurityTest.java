@@ -24,6 +24,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.gateway.security.Authenticator;
 import dev.bobbin.gateway.security.PasswordFile;
 import dev.bobbin.http.InternalToken;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -34,6 +35,7 @@ import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -180,6 +182,118 @@ class GatewaySecurityTest {
                 .extracting(token ->
                         anonymous.withHeader("Authorization", "Bearer " + token).getStatus("POST", "/v1/statement"))
                 .containsOnly(401);
+    }
+
+    private static RawClient createExpiredClient(String user, RSAKey key) throws JOSEException {
+        JWTClaimsSet.Builder claims = createClaims()
+                .subject(user)
+                .expirationTime(Date.from(Instant.now().minusSeconds(3600)));
+        return anonymous.withHeader("Authorization", "Bearer " + sign(claims, key));
+    }
+
+    @Test
+    void anExpiredTokenFollowsItsWriteToTheOutcome() throws JOSEException {
+        RawClient expired = createExpiredClient("alice", signingKey);
+        JsonNode running = expired.poll(alice.poll(alice.post("INSERT")));
+        assertThat(createExpiredClient("bob", signingKey).getStatus("GET", getNextPath(running)))
+                .isEqualTo(403);
+        assertThat(createExpiredClient("alice", new RSAKeyGenerator(2048).generate())
+                        .getStatus("GET", getNextPath(running)))
+                .isEqualTo(401);
+        deployment.getQuery(running).finish(Optional.empty());
+
+        assertThat(expired.finish(running).required("updateType").asString()).isEqualTo("INSERT");
+    }
+
+    @Test
+    void anExpiredTokenCancelsItsWrite() throws JOSEException {
+        JsonNode running = alice.poll(alice.post("INSERT"));
+
+        assertThat(createExpiredClient("alice", signingKey).getStatus("DELETE", getNextPath(running)))
+                .isEqualTo(204);
+        assertThat(getErrorName(alice.finish(running))).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void anExpiredTokenEndsAStartedSubmission() throws JOSEException {
+        JsonNode submitted = alice.poll(alice.post("CALL system.runtime.submit_query('pages 1')"));
+
+        assertThat(createExpiredClient("alice", signingKey).finish(submitted).has("error"))
+                .isFalse();
+    }
+
+    @Test
+    void anExpiredTokenReadsNeitherRowsNorErrorsNorPlans() throws JOSEException {
+        RawClient expired = createExpiredClient("alice", signingKey);
+        JsonNode failed = alice.poll(alice.post("INSERT"));
+        deployment.getQuery(failed).finish(Optional.of(Failure.of(StandardErrorCode.GENERIC_USER_ERROR, "a value")));
+        assertThat(List.of(alice.poll(alice.post("wait")), alice.pollForRows(alice.post("pages 2")), failed))
+                .extracting(response -> expired.getStatus("GET", getNextPath(response)))
+                .containsOnly(401);
+
+        JsonNode analyzed = alice.poll(alice.post("EXPLAIN"));
+        deployment.getQuery(analyzed).finish(Optional.empty());
+        assertThat(expired.readLastPage(analyzed).required("data"))
+                .singleElement()
+                .asString()
+                .contains("The change is committed");
+        assertThat(Stream.of("/v1/statement/attach/", "/api/v1/queries/")
+                        .map(path -> expired.getStatus("GET", path + getId(analyzed))))
+                .containsOnly(401);
+    }
+
+    @Test
+    void anExpiredTokenStartsNoStatement() throws JOSEException {
+        RawClient expired = createExpiredClient("erin", signingKey);
+        RawClient erin = admin.withUser("erin");
+        assertThat(expired.withUser("erin").getStatus("POST", "/v1/statement")).isEqualTo(401);
+        JsonNode ordinary = erin.post("INSERT");
+        JsonNode detached = erin.withHeader("X-Trino-Session", "detached=true").post("INSERT");
+        assertThat(expired.getStatus("GET", getNextPath(ordinary))).isEqualTo(401);
+        assertThat(expired.poll(detached).requiredAt("/stats/state").asString()).isEqualTo("QUEUED");
+        assertThat(List.of(ordinary, detached)).noneMatch(response -> deployment.getQuery(response).started);
+
+        erin.poll(ordinary);
+        admin.sendForJson(
+                "PUT", "/api/v1/routing-rules", "{\"userLimits\": [{\"user\": \"erin\", \"maxLiveQueries\": 1}]}");
+        JsonNode queued = erin.post("INSERT");
+        assertThat(getId(queued)).endsWith("_gateway");
+        assertThat(expired.getStatus("GET", getNextPath(queued))).isEqualTo(401);
+    }
+
+    @Test
+    void aRevokedPasswordFollowsItsWriteToTheOutcome() throws IOException {
+        JsonNode running = startWriteAndRevokePassword("frank");
+        deployment.getQuery(running).finish(Optional.empty());
+
+        assertThat(anonymous
+                        .withPassword("frank", "old")
+                        .finish(running)
+                        .required("updateType")
+                        .asString())
+                .isEqualTo("INSERT");
+    }
+
+    @Test
+    @ExpectedFailure("token-expires-during-write")
+    void aRevokedPasswordFollowsItsWriteThroughANewGateway() throws IOException {
+        JsonNode running = startWriteAndRevokePassword("grace");
+        int status = deployment.startGateway("new").withPassword("grace", "old").getStatus("GET", getNextPath(running));
+        deployment.stopGateway("new");
+
+        assertThat(status).isEqualTo(200);
+    }
+
+    private static JsonNode startWriteAndRevokePassword(String user) throws IOException {
+        Path file = directory.resolve("passwords");
+        String original = Files.readString(file);
+        RawClient client = anonymous.withPassword(user, "old");
+        Files.writeString(file, original + PasswordFile.createLine(user, "old"));
+        Await.until(() -> client.getStatus("GET", "/api/v1/clusters") == 200);
+        JsonNode running = client.poll(client.post("INSERT"));
+        Files.writeString(file, original);
+        Await.until(() -> client.getStatus("GET", "/api/v1/clusters") == 401);
+        return running;
     }
 
     @Test

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ final class ScriptedCluster implements AutoCloseable {
 
     final String id;
     final Map<QueryId, ScriptedQuery> queries = new ConcurrentHashMap<>();
+    final Set<String> tombstones = ConcurrentHashMap.newKeySet();
     final AtomicInteger misroutedCount = new AtomicInteger();
     final Map<QueryId, Long> gatewayWaitsMillis = Collections.synchronizedMap(new HashMap<>());
     /** Runs when a gateway renews the commit lease with a token of the present term. */
@@ -50,6 +52,9 @@ final class ScriptedCluster implements AutoCloseable {
 
     volatile Failure refusal;
     volatile boolean draining;
+    /** False for a cluster that loses its tombstones, as one that is emptied does. */
+    volatile boolean keepsTombstones = true;
+
     volatile int threadCount = 8;
     volatile List<NodeStatus> nodes = List.of();
     volatile Function<QueryStatus, QueryDetails> details = status -> new QueryDetails(status, List.of(), List.of());
@@ -269,6 +274,22 @@ final class ScriptedCluster implements AutoCloseable {
                 draining = newDraining;
                 return completedFuture(null);
             });
+        }
+
+        @Override
+        public CompletableFuture<Void> addTombstones(List<String> keys) {
+            return callLeader(() -> {
+                if (keepsTombstones) {
+                    tombstones.addAll(keys);
+                }
+                return completedFuture(null);
+            });
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> findTombstone(List<String> keys) {
+            return callLeader(() ->
+                    completedFuture(keys.stream().filter(tombstones::contains).findFirst()));
         }
 
         @Override

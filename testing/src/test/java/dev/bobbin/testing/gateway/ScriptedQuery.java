@@ -18,6 +18,7 @@ import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.http.protocol.QuerySummary;
+import dev.bobbin.http.protocol.StatementEffect;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -27,7 +28,7 @@ import java.util.stream.LongStream;
 /**
  * A query of a {@link ScriptedCluster}. Its SQL is a script: {@code pages N [ROWS]} returns N pages of (cluster ID, row
  * number), {@code wait} returns one page once it is released, {@code fail} is a syntax error, and {@code CALL ...},
- * {@code START TRANSACTION}, {@code COMMIT} and {@code USE} are updates.
+ * {@code START TRANSACTION}, {@code COMMIT} and {@code USE} are updates. {@code INSERT} and {@code EXPLAIN} are writes that wait like {@code wait}.
  */
 final class ScriptedQuery {
     static final int DEFAULT_PAGE_ROW_COUNT = 100;
@@ -65,7 +66,7 @@ final class ScriptedQuery {
         }
         started = true;
         switch (words.getFirst()) {
-            case "wait" -> {}
+            case "wait", "INSERT", "EXPLAIN" -> {}
             case "fail" ->
                 finish(Optional.of(Failure.of(
                         StandardErrorCode.SYNTAX_ERROR, "line 2:7: mismatched input", new SourceLocation(2, 7))));
@@ -126,14 +127,20 @@ final class ScriptedQuery {
                 state == QueryState.FINISHED ? getResult() : null,
                 failure,
                 state == QueryState.FINISHED && hasReader,
-                started ? session.startEpochMillis() + elapsedMillis - startEpochMillis : 0);
+                started ? session.startEpochMillis() + elapsedMillis - startEpochMillis : 0,
+                switch (words.getFirst()) {
+                    case "INSERT", "EXPLAIN", "CALL", "ALTER" -> StatementEffect.CHANGE;
+                    default -> StatementEffect.NONE;
+                });
     }
 
     private QueryResult getResult() {
         return switch (words.getFirst()) {
             case "pages" -> new QueryResult(COLUMNS, Long.parseLong(words.get(1)), null, null);
+            case "INSERT" -> new QueryResult(List.of(), 0, "INSERT", null);
             case "CALL" -> new QueryResult(List.of(), 0, "CALL", null);
-            case "ALTER" -> new QueryResult(List.of(), 0, "ALTER TABLE EXECUTE", null, List.of("Kept 1 of the files"));
+            case "ALTER" ->
+                new QueryResult(List.of(), 0, "ALTER TABLE EXECUTE", null, List.of("Kept 1 of the files"), false);
             case "START" -> new QueryResult(List.of(), 0, "START TRANSACTION", new SessionUpdate.StartTransaction());
             case "COMMIT" -> new QueryResult(List.of(), 0, "COMMIT", new SessionUpdate.EndTransaction());
             case "USE" -> new QueryResult(List.of(), 0, "USE", new SessionUpdate.Use("files", "freight"));

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -113,6 +114,22 @@ class StoreFailureTest {
         Await.until(deployment.getQuery(running).end::isDone);
     }
 
+    /** A killed gateway leaves its registration in the store. */
+    @Test
+    @ExpectedFailure("commit-waits-for-gateway")
+    void aCancellationWithoutALeaderIsAcknowledgedAfterAGatewayHasDied() {
+        RawClient client = deployment.startReadyGateway("first");
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            database.update(
+                    "INSERT INTO gateway_registration VALUES ('killed', ?, 0)",
+                    System.currentTimeMillis() + Duration.ofMinutes(30).toMillis());
+        }
+        JsonNode running = client.poll(client.post("wait"));
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+
+        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);
+    }
+
     @Test
     void aRestoredStoreDoesNotStartADetachedQueryThatWasCanceledSince() throws SQLException, IOException {
         RawClient client = deployment.startReadyGateway("first");
@@ -154,6 +171,7 @@ class StoreFailureTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "own"})
     void aDetachedQueryThatASnapshotRepeatsHasOneIdempotencyKey(String clientKey) throws IOException {
+        deployment.clusters.getFirst().keepsTombstones = false;
         RawClient client = deployment.startReadyGateway("first");
         client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
         JsonNode queued = client.poll(client.withHeader("X-Trino-Session", "detached=true,idempotency_key=" + clientKey)
@@ -183,8 +201,18 @@ class StoreFailureTest {
     }
 
     @Test
-    @ExpectedFailure("older-store-repeats-detached-write")
     void aSnapshotOfTheStoreAndOfEveryGatewayDoesNotStartACanceledQuery() throws IOException {
+        assertSnapshotDoesNotStartCanceledQuery();
+    }
+
+    @Test
+    @ExpectedFailure("older-store-repeats-detached-write")
+    void aSnapshotDoesNotStartACanceledQueryOnAnEmptiedCluster() throws IOException {
+        deployment.clusters.getFirst().keepsTombstones = false;
+        assertSnapshotDoesNotStartCanceledQuery();
+    }
+
+    private void assertSnapshotDoesNotStartCanceledQuery() throws IOException {
         RawClient client = deployment.startReadyGateway("first");
         JsonNode queued = client.poll(enqueueDetachedQuery(client));
         deployment.rollBackAfter(
@@ -196,16 +224,70 @@ class StoreFailureTest {
     }
 
     @Test
-    @ExpectedFailure("failed-detached-write-commits")
+    void aSnapshotOfTheStoreAndOfEveryGatewayDoesNotRepeatAQuery() throws IOException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        deployment.rollBackAfter("first", List.of("store", "first"), restarted -> {
+            restarted.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+            restarted.finish(queued);
+        });
+
+        RawClient restored = deployment.startReadyGateway("first");
+        restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        assertThat(restored.finish(queued).at("/error/errorName").asString("no error"))
+                .isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+        assertThat(deployment.clusters.getFirst().queries).hasSize(1);
+    }
+
+    @Test
     void aCancellationDuringAnOutageTakesEffectWhileItsGatewayStaysDown() throws SQLException {
         JsonNode queued = cancelDuringQueueOutage(deployment.startReadyGateway("first"));
+
+        assertThat(finishWithoutFirstGateway(queued)).isEqualTo("USER_CANCELED");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', USER_CANCELED", "0, no error"})
+    void aCancellationOfAnUnloadedQueryTakesEffectOnlyWithItsSlug(String slugSuffix, String expectedErrorName)
+            throws SQLException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        deployment.stopGateway("first");
+        startQueueOutage();
+        assertThat(deployment.startReadyGateway("first").getStatus("DELETE", getNextPath(queued) + slugSuffix))
+                .isEqualTo(503);
+
+        assertThat(finishWithoutFirstGateway(queued)).isEqualTo(expectedErrorName);
+    }
+
+    @Test
+    void aCancellationWithoutTheStoreAndALeaderReachesTheNextLeader() throws SQLException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        JsonNode queued = cancelDuringQueueOutage(deployment.startGateway("first"));
+        cluster.setLeader(1);
+        Await.until(() -> !cluster.tombstones.isEmpty());
+
+        assertThat(finishWithoutFirstGateway(queued)).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    @ExpectedFailure("failed-detached-write-commits")
+    void aCancellationThatReachesNeitherTheStoreNorALeaderOutlastsItsGateway() throws SQLException {
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        JsonNode queued = cancelDuringQueueOutage(deployment.startGateway("first"));
+
+        assertThat(finishWithoutFirstGateway(queued)).isEqualTo("USER_CANCELED");
+    }
+
+    /** Stops the first gateway, ends the outages, and returns the name of the error that a second gateway gives the query. */
+    private String finishWithoutFirstGateway(JsonNode queued) throws SQLException {
         deployment.stopGateway("first");
         endQueueOutage();
+        deployment.clusters.getFirst().setLeader(1);
         RawClient client = deployment.startReadyGateway("second");
         client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
-
-        assertThat(client.finish(queued).at("/error/errorName").asString("no error"))
-                .isEqualTo("USER_CANCELED");
+        return client.finish(queued).at("/error/errorName").asString("no error");
     }
 
     @Test

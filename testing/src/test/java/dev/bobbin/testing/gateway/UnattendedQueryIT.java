@@ -4,9 +4,12 @@ import static dev.bobbin.testing.gateway.RawClient.getId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.core.config.NodeConfig;
+import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -215,6 +218,46 @@ class UnattendedQueryIT {
 
         assertThat(last.has("error")).isTrue();
         assertThat(cluster.query("SHOW SCHEMAS FROM iceberg")).doesNotContain(List.of("unstarted"));
+    }
+
+    private static RawClient connectToLeader() {
+        int port = cluster.awaitLeader(ProcessCluster.FIRST_CLUSTER)
+                .readConfiguration()
+                .get(NodeConfig.HTTP_PORT);
+        return new RawClient(URI.create("http://127.0.0.1:" + port));
+    }
+
+    @Test
+    void theLeaderReportsTheEffectOfAStatement() {
+        RawClient leader = connectToLeader();
+        RawClient expired = leader.withHeader(ProtocolHeaders.CREDENTIALS_EXPIRED, "true");
+
+        assertThat(List.of(
+                        "CREATE SCHEMA iceberg.effects",
+                        "EXPLAIN ANALYZE CREATE TABLE iceberg.effects.copy AS SELECT * FROM tpch.tiny.region",
+                        "EXPLAIN ANALYZE SELECT * FROM iceberg.effects.copy",
+                        "SELECT * FROM iceberg.effects.copy",
+                        "SHOW SCHEMAS FROM iceberg"))
+                .extracting(sql -> {
+                    JsonNode registration = leader.post(sql);
+                    leader.finish(registration);
+                    return expired.send("GET", RawClient.getNextPath(registration), "")
+                            .headers()
+                            .firstValue(ProtocolHeaders.EFFECT)
+                            .orElseThrow();
+                })
+                .containsExactly("CHANGE", "CHANGE", "NONE", "NONE", "NONE");
+    }
+
+    @Test
+    void theLeaderRefusesADetachedQueryThatWasCanceledInTheQueue() {
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        JsonNode queued = client.withHeader("X-Trino-Session", "detached=true").post("SELECT 1");
+        client.getStatus("DELETE", RawClient.getNextPath(queued));
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        RawClient leader = connectToLeader().withHeader(ProtocolHeaders.UNLESS_TOMBSTONE, getId(queued));
+        Await.until(() -> leader.send("POST", "/v1/statement", "SELECT 1").statusCode() == 410);
     }
 
     @Test

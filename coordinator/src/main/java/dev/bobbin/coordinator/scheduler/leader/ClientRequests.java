@@ -25,6 +25,7 @@ import dev.bobbin.coordinator.state.LogRecord.QueryRegistered;
 import dev.bobbin.coordinator.state.LogRecord.QueryStarted;
 import dev.bobbin.coordinator.state.LogRecord.ReaderClosed;
 import dev.bobbin.coordinator.state.LogRecord.ReaderOpened;
+import dev.bobbin.coordinator.state.LogRecord.TombstonesAdded;
 import dev.bobbin.coordinator.state.Outcome;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
@@ -275,6 +276,16 @@ public final class ClientRequests {
 
     public CompletableFuture<Void> setClusterDraining(boolean draining) {
         return appendRecord(new ClusterDrainChanged(draining));
+    }
+
+    public CompletableFuture<Void> addTombstones(List<String> keys) {
+        return keys.stream().allMatch(context.getState()::hasTombstone)
+                ? CompletableFuture.completedFuture(null)
+                : appendRecord(new TombstonesAdded(keys));
+    }
+
+    public Optional<String> findTombstone(List<String> keys) {
+        return keys.stream().filter(context.getState()::hasTombstone).findFirst();
     }
 
     private CompletableFuture<Void> appendRecord(LogRecord record) {

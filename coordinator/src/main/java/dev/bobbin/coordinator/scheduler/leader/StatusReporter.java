@@ -31,6 +31,7 @@ import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.coordinator.state.StageTotals;
 import dev.bobbin.core.statistics.OperatorStatistics;
 import dev.bobbin.http.protocol.QuerySummary;
+import dev.bobbin.http.protocol.StatementEffect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,15 @@ final class StatusReporter {
                 query.hasStarted()
                         ? (outcome == null ? context.getEpochMillis() : outcome.epochMillis())
                                 - query.getStartedEpochMillis()
-                        : 0);
+                        : 0,
+                getEffect(query));
+    }
+
+    private static StatementEffect getEffect(Query query) {
+        if (query.getChange() != null || query.hasCommittedChange()) {
+            return StatementEffect.CHANGE;
+        }
+        return query.hasEnded() || query.getAdmission() != null ? StatementEffect.NONE : StatementEffect.UNKNOWN;
     }
 
     QueryDetails createDetails(Query query) {

@@ -1,0 +1,71 @@
+package dev.bobbin.gateway.api;
+
+import dev.bobbin.gateway.error.GatewayErrorCode;
+import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.Json;
+import dev.bobbin.http.protocol.ProtocolHeaders;
+import dev.bobbin.http.protocol.StatementEffect;
+import java.util.Optional;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Selects the responses that a client with expired credentials may get. Clients report status 401 as a failure, so the poll of a
+ * statement that may still take effect is answered until it has an outcome.
+ */
+final class OutcomeFilter {
+    private static final String OMITTED_PLAN =
+            "The change is committed. Its plan is omitted, because the credentials are no longer valid";
+
+    private record ErrorName(String errorName) {}
+
+    private record Statistics(String state) {}
+
+    /** A response without its rows, which are skipped while it is parsed. */
+    private record Envelope(
+            Statistics stats,
+            @Nullable String updateType,
+            @Nullable ErrorName error) {}
+
+    private OutcomeFilter() {}
+
+    /**
+     * Returns a leader's {@code reply} without anything that was read from a table, or empty if the statement has no effect.
+     *
+     * @param submission whether the reply is that of {@code submit_query}, whose only row is the query's ID
+     */
+    static Optional<HttpReply> filterReply(HttpReply reply, boolean submission) {
+        if (reply.status() != HttpStatus.OK_200) {
+            return Optional.of(reply);
+        }
+        // A cluster of release 0.2.0 does not send this header.
+        String effect = reply.headers().get(ProtocolHeaders.EFFECT);
+        if (!submission && StatementEffect.NONE.name().equals(effect)) {
+            return Optional.empty();
+        }
+        Envelope envelope = reply.parseJson(Envelope.class);
+        if (envelope.error() != null) {
+            // Any other message can quote a value.
+            return envelope.error().errorName().equals(GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN.name())
+                    ? Optional.of(reply)
+                    : Optional.empty();
+        }
+        boolean hasResult = envelope.stats().state().equals("FINISHING")
+                || envelope.stats().state().equals("FINISHED");
+        // The only row of an update is its row count.
+        if (!hasResult || submission || envelope.updateType() != null) {
+            return Optional.of(reply);
+        }
+        return StatementEffect.CHANGE.name().equals(effect) ? Optional.of(omitPlan(reply)) : Optional.empty();
+    }
+
+    /** Replaces the result of EXPLAIN ANALYZE. */
+    private static HttpReply omitPlan(HttpReply reply) {
+        ObjectNode body = reply.parseJson(ObjectNode.class);
+        if (body.has("data")) {
+            body.putArray("data").addArray().add(OMITTED_PLAN);
+        }
+        return new HttpReply(reply.status(), reply.headers(), Json.MAPPER.writeValueAsBytes(body));
+    }
+}
