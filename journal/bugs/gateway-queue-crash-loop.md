@@ -7,4 +7,4 @@
 - **Failed attempts:** None.
 - **Cost:** One more read for each dispatch, and for each waiting statement after a change of the rules. A user name, routing group or host above 2,048 characters is refused.
 - **Open:** The headers of open requests are bounded only for each request.
-- **Test:** `GatewayMemoryTest`, `SubmissionMemoryTest`, `QueueIsolationTest.oneUserTakesAtMostHalfOfTheQueueSize`.
+- **Test:** `GatewayMemoryTest`, `SubmissionMemoryTest`, `SubmissionLimitTest`, `QueueIsolationTest.oneUserTakesAtMostHalfOfTheQueueSize`.

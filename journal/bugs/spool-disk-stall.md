@@ -10,5 +10,6 @@
   result and still serve it, and a stall of all disks would stop all nodes. Refusing requests was rejected because a slow disk would then
   fail attempts that succeed by waiting.
 - **Cost:** Two short locks for each disk operation. A disk that needs over 20 s for each sync causes copies. The heartbeat has new fields.
-- **Test:** `DiskMonitorTest`; `SpoolOutageTest.repairToAStalledNodeIsRepeatedOnAnother`, `resultsAreCopiedOffANodeWhoseWritesStall` and
+- **Test:** `DiskMonitorTest`; `NodeLifecycleTest.aHeartbeatReportsStalledWritesUntilTheyEnd`;
+  `SpoolOutageTest.repairToAStalledNodeIsRepeatedOnAnother`, `resultsAreCopiedOffANodeWhoseWritesStall` and
   `stallOfAllDisksRecomputesNothing`.

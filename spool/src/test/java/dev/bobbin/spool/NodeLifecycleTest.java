@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +47,26 @@ class NodeLifecycleTest extends SpoolTestBase {
         assertReadable(selectReplica(large, 0), LARGE);
         waitUntil(() -> getUsedBytes(0) == usedBytes && Files.notExists(leftover));
         assertThat(SpoolNode.measureUsedBytes(cluster.getDirectory(0))).isEqualTo(usedBytes);
+    }
+
+    /** With a timeout of zero, each pending write is a stall. */
+    @Test
+    void aHeartbeatReportsStalledWritesUntilTheyEnd() {
+        cluster.stopNode(0);
+        SpoolNode node = cluster.startNode(0, Map.of("spool.disk-stall-timeout", "0s"));
+        AtomicInteger writeCount = new AtomicInteger();
+        waitUntil(() -> {
+            CompletableFuture<SavedObject> write = CompletableFuture.supplyAsync(
+                    () -> LARGE.write(cluster, writeCount.getAndIncrement()), Thread::startVirtualThread);
+            boolean stalled = false;
+            while (!stalled && !write.isDone()) {
+                stalled = node.getStatus().disk().health() == DiskStatus.Health.WRITES_STALLED;
+            }
+            write.join();
+            return stalled;
+        });
+
+        waitUntil(() -> node.getStatus().disk().health() == DiskStatus.Health.HEALTHY);
     }
 
     @Test

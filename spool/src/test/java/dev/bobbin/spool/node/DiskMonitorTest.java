@@ -6,20 +6,51 @@ import com.google.common.base.Ticker;
 import dev.bobbin.spool.DiskStatus.Health;
 import dev.bobbin.spool.node.DiskMonitor.Kind;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An operation is pending while the test runs inside it. */
 class DiskMonitorTest {
+    private final AtomicReference<Runnable> beforeNextClockRead = new AtomicReference<>(() -> {});
     private long nowSeconds;
-    private final DiskMonitor monitor = new DiskMonitor(
-            new Ticker() {
-                @Override
-                public long read() {
-                    return Duration.ofSeconds(nowSeconds).toNanos();
-                }
-            },
-            Duration.ofSeconds(20));
+    private final Ticker ticker = new Ticker() {
+        @Override
+        public long read() {
+            beforeNextClockRead.getAndSet(() -> {}).run();
+            return Duration.ofSeconds(nowSeconds).toNanos();
+        }
+    };
+    private final DiskMonitor monitor = new DiskMonitor(ticker, Duration.ofSeconds(20));
+
+    /** With a timeout of zero, an operation is stalled when its start reads the clock. */
+    @Test
+    void segmentReportsItsWritesSyncsAndReads(@TempDir Path directory) throws IOException {
+        DiskMonitor zeroTimeoutMonitor = new DiskMonitor(ticker, Duration.ZERO);
+        DiskSpace space = new DiskSpace(Files.getFileStore(directory), Long.MAX_VALUE);
+        space.refreshCapacity();
+        Segment segment = new Segment(directory.resolve("1.open"), space, zeroTimeoutMonitor, _ -> {});
+        List<Health> healthValues = new ArrayList<>();
+        try {
+            for (DiskMonitor.Operation operation : List.<DiskMonitor.Operation>of(
+                    () -> segment.write(0, ByteBuffer.allocate(1), DiskSpace.Purpose.TASK_OUTPUT),
+                    segment::sync,
+                    () -> segment.read(0, ByteBuffer.allocate(1)))) {
+                beforeNextClockRead.set(() -> healthValues.add(zeroTimeoutMonitor.getHealth()));
+                operation.run();
+            }
+        } finally {
+            segment.closeChannel();
+        }
+
+        assertThat(healthValues).containsExactly(Health.WRITES_STALLED, Health.WRITES_STALLED, Health.READS_STALLED);
+    }
 
     @Test
     void syncStallsAlthoughThePageCacheCompletesReadsAndWrites() throws IOException {
