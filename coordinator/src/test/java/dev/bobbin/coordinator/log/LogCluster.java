@@ -40,6 +40,9 @@ final class LogCluster implements AutoCloseable {
         volatile long leadingTerm = -1;
         volatile int installedSnapshotCount;
         volatile Runnable beforeApply = () -> {};
+        /** Completes when the scheduler thread answers. */
+        volatile CompletableFuture<Boolean> schedulerResponse = CompletableFuture.completedFuture(true);
+
         private ClusterState state = new ClusterState();
 
         Member(int index) throws IOException {
@@ -100,7 +103,7 @@ final class LogCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Connectivity> getConnectivity() {
-            return CompletableFuture.completedFuture(new Connectivity(index, 0, 0, Connectivity.GatewayContact.NONE));
+            return schedulerResponse.thenApply(_ -> new Connectivity(index, 0, 0, Connectivity.GatewayContact.NONE));
         }
 
         @Override
