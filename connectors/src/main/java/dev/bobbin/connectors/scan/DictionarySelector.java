@@ -4,12 +4,14 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.DictionaryVector;
 import dev.bobbin.core.vector.FlatVector;
+import dev.bobbin.core.vector.ReferencedEntries;
 import dev.bobbin.functions.expression.RowSelector;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a filter of one column once for each entry of a dictionary, and then only looks up the rows. The filter must
- * be a function of the value alone.
+ * be a function of the value alone. An entry to which no row refers is never evaluated, since an earlier filter may have
+ * excluded it for its cost.
  */
 final class DictionarySelector implements RowSelector {
     /** A dictionary is evaluated once the rows that used it number this fraction of its entries. */
@@ -18,6 +20,7 @@ final class DictionarySelector implements RowSelector {
     private final RowSelector selector;
     private @Nullable FlatVector dictionary;
     private byte @Nullable [] passingEntries;
+    private @Nullable ReferencedEntries referencedEntries;
     private long rowCount;
     private boolean failsOnDictionary;
 
@@ -55,25 +58,32 @@ final class DictionarySelector implements RowSelector {
             failsOnDictionary = false;
         }
         rowCount += column.size();
-        if (passingEntries == null && !failsOnDictionary && rowCount * ENTRIES_PER_ROW >= entries.size()) {
-            evaluateEntries(entries);
+        if (failsOnDictionary || rowCount * ENTRIES_PER_ROW < entries.size()) {
+            return null;
+        }
+        if (passingEntries == null || referencedEntries == null) {
+            passingEntries = new byte[entries.size()];
+            referencedEntries = new ReferencedEntries(entries.size());
+        }
+        try {
+            evaluateEntries(entries, referencedEntries.addRows(column), passingEntries);
+        } catch (BobbinException _) {
+            // The results are incomplete from here on. Evaluating the rows raises the error again.
+            failsOnDictionary = true;
+            return null;
         }
         return passingEntries;
     }
 
-    private void evaluateEntries(FlatVector entries) {
-        int[] selectedEntries = new int[entries.size()];
-        int count;
-        try {
-            count = selector.select(new Batch(entries.size(), entries), selectedEntries);
-        } catch (BobbinException _) {
-            // Earlier filters may exclude every row with the failing entry. If not, that row raises the error again.
-            failsOnDictionary = true;
+    private void evaluateEntries(FlatVector entries, int[] newEntries, byte[] passing) {
+        if (newEntries.length == 0) {
             return;
         }
-        passingEntries = new byte[entries.size()];
+        int[] selected = new int[newEntries.length];
+        int count =
+                selector.select(new Batch(newEntries.length, entries.gather(newEntries, newEntries.length)), selected);
         for (int i = 0; i < count; i++) {
-            passingEntries[selectedEntries[i]] = 1;
+            passing[newEntries[selected[i]]] = 1;
         }
     }
 }

@@ -33,6 +33,15 @@ class DictionarySelectorTest {
     }
 
     @Test
+    void evaluatesNoEntryBeforeARowUsesIt() {
+        RowSelector selector = createSelector(value -> value != 1);
+        assertThat(selectRows(selector, 2, 1, 2)).containsExactly(0, 2);
+        assertThat(evaluationCount).isEqualTo(2);
+        assertThat(selectRows(selector, 1, 0, 2)).containsExactly(1, 2);
+        assertThat(evaluationCount).isEqualTo(3);
+    }
+
+    @Test
     void raisesAnErrorOnlyForAnEntryThatARowUses() {
         RowSelector selector = createSelector(value -> {
             if (value == 0) {

@@ -16,7 +16,7 @@ public final class Gather {
         return result;
     }
 
-    static int[] copy(int[] source, int[] rows, int count) {
+    public static int[] copy(int[] source, int[] rows, int count) {
         return copy(source, rows, count, new int[count]);
     }
 

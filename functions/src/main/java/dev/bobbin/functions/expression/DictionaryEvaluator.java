@@ -2,18 +2,22 @@ package dev.bobbin.functions.expression;
 
 import com.google.common.base.Suppliers;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.ConstantVector;
 import dev.bobbin.core.vector.DictionaryVector;
 import dev.bobbin.core.vector.FlatVector;
+import dev.bobbin.core.vector.Gather;
+import dev.bobbin.core.vector.ReferencedEntries;
 import dev.bobbin.core.vector.Vector;
+import dev.bobbin.core.vector.VectorBuilder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates a deterministic expression of one column. Once as many rows have referred to a dictionary as it has entries,
- * the expression is evaluated on the entries and the result is kept. That is never more than twice the work of the
- * better choice.
+ * the expression is evaluated once for each entry and the result is kept. An entry to which no row refers is never
+ * evaluated, since a filter may have excluded it for its cost.
  */
 final class DictionaryEvaluator implements CompiledExpression {
     /** Bounds the cached results, which no memory pool accounts for. */
@@ -22,14 +26,16 @@ final class DictionaryEvaluator implements CompiledExpression {
     private final int column;
     private final CompiledExpression rowEvaluator;
     private final Supplier<CompiledExpression> entryEvaluator;
+    private final Type resultType;
     private @Nullable FlatVector dictionary;
-    private @Nullable FlatVector entryResults;
+    private @Nullable EntryResults entryResults;
     private long referenceCount;
     private boolean entriesFailed;
 
     /** Creates an evaluator. {@code evaluators} returns new evaluators of the expression, whose input is column 0. */
-    DictionaryEvaluator(int column, Supplier<CompiledExpression> evaluators) {
+    DictionaryEvaluator(int column, Type resultType, Supplier<CompiledExpression> evaluators) {
         this.column = column;
+        this.resultType = resultType;
         rowEvaluator = evaluators.get();
         entryEvaluator = Suppliers.memoize(evaluators::get);
     }
@@ -44,33 +50,77 @@ final class DictionaryEvaluator implements CompiledExpression {
                     rowEvaluator.evaluate(new Batch(1, vector.slice(0, 1))).flatten());
         }
         if (vector instanceof DictionaryVector encoded) {
-            FlatVector results = findEntryResults(encoded.getBase(), size);
+            Vector results = tryEvaluateEntries(encoded);
             if (results != null) {
-                return new DictionaryVector(size, results, encoded.ids());
+                return results;
             }
         }
         return rowEvaluator.evaluate(new Batch(size, vector));
     }
 
-    private @Nullable FlatVector findEntryResults(FlatVector entries, int rowCount) {
+    private @Nullable Vector tryEvaluateEntries(DictionaryVector rows) {
+        FlatVector entries = rows.getBase();
         if (entries != dictionary) {
             dictionary = entries;
             entryResults = null;
             referenceCount = 0;
             entriesFailed = false;
         }
-        referenceCount += rowCount;
-        if (entryResults == null && !entriesFailed && entries.size() <= Math.min(referenceCount, MAX_ENTRY_COUNT)) {
-            try {
-                entryResults = entryEvaluator
-                        .get()
-                        .evaluate(new Batch(entries.size(), entries))
-                        .flatten();
-            } catch (BobbinException _) {
-                // The entry may be unused. If a row refers to it, evaluating that row raises the error again.
-                entriesFailed = true;
+        referenceCount += rows.size();
+        if (entriesFailed || rows.size() == 0 || entries.size() > Math.min(referenceCount, MAX_ENTRY_COUNT)) {
+            return null;
+        }
+        if (entryResults == null) {
+            entryResults = new EntryResults(entries);
+        }
+        try {
+            return entryResults.evaluateRows(rows);
+        } catch (BobbinException _) {
+            // The results are incomplete from here on. Evaluating the rows raises the error again.
+            entriesFailed = true;
+            return null;
+        }
+    }
+
+    /** The results for one dictionary: in the order of its entries once all are evaluated, and until then by their first rows. */
+    private final class EntryResults {
+        private final FlatVector entries;
+        private final ReferencedEntries referencedEntries;
+        private final int[] resultIndexes;
+        private final VectorBuilder builder = VectorBuilder.create(resultType, 0);
+        private FlatVector results = builder.build();
+
+        EntryResults(FlatVector entries) {
+            this.entries = entries;
+            referencedEntries = new ReferencedEntries(entries.size());
+            resultIndexes = new int[entries.size()];
+        }
+
+        Vector evaluateRows(DictionaryVector rows) {
+            int[] newEntries = referencedEntries.addRows(rows);
+            if (newEntries.length == entries.size()) {
+                results = evaluateEntries(entries).flatten();
+            } else if (newEntries.length > 0) {
+                appendResults(newEntries);
+            }
+            int[] ids =
+                    results.size() == entries.size() ? rows.ids() : Gather.copy(resultIndexes, rows.ids(), rows.size());
+            return new DictionaryVector(rows.size(), results, ids);
+        }
+
+        private void appendResults(int[] newEntries) {
+            for (int i = 0; i < newEntries.length; i++) {
+                resultIndexes[newEntries[i]] = builder.size() + i;
+            }
+            builder.appendAll(evaluateEntries(entries.gather(newEntries, newEntries.length)));
+            results = builder.build();
+            if (results.size() == entries.size()) {
+                results = results.gather(resultIndexes, resultIndexes.length);
             }
         }
-        return entryResults;
+
+        private Vector evaluateEntries(FlatVector values) {
+            return entryEvaluator.get().evaluate(new Batch(values.size(), values));
+        }
     }
 }

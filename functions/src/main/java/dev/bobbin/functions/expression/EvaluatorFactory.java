@@ -115,7 +115,9 @@ final class EvaluatorFactory {
                                 call, part -> part.name().equals(Operators.ROW_VALUE))) {
                     Expression unary = Expressions.mapColumns(call, _ -> 0);
                     yield new DictionaryEvaluator(
-                            columns.nextSetBit(0), () -> new EvaluatorFactory(context, false).create(unary));
+                            columns.nextSetBit(0),
+                            call.type(),
+                            () -> new EvaluatorFactory(context, false).create(unary));
                 }
                 yield createCall(call);
             }
