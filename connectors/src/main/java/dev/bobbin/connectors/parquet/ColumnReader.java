@@ -10,6 +10,11 @@ interface ColumnReader extends AutoCloseable {
     /** Returns how many of the next rows, at least one, have about {@code maxBytes} of values. A row must remain. */
     int getRowLimit(long maxBytes);
 
+    /** Like {@link #getRowLimit}, but it decodes no skipped rows, and so may be far too high. */
+    default int estimateRowLimit(long maxBytes) {
+        return getRowLimit(maxBytes);
+    }
+
     /**
      * Consumes {@code rowCount} rows and returns some. The result is valid until the next call.
      *

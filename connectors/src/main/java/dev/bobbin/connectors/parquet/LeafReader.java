@@ -3,6 +3,7 @@ package dev.bobbin.connectors.parquet;
 import static dev.bobbin.connectors.parquet.page.ParquetErrors.checkFormat;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.bobbin.connectors.parquet.encoding.HybridDecoder;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.FlatVector;
@@ -21,7 +22,7 @@ final class LeafReader implements AutoCloseable {
     private final int maxDefinitionLevel;
     private final VectorBuilder values;
     /** Repetition levels are decoded ahead, since a row ends only where the next begins. */
-    private final int[] pendingLevels = new int[LEVEL_BUFFER_SIZE];
+    private int[] pendingLevels = new int[LEVEL_BUFFER_SIZE];
 
     private int pendingStart;
     private int pendingEnd;
@@ -42,6 +43,23 @@ final class LeafReader implements AutoCloseable {
         fillPendingLevels();
         return ENTRY_OVERHEAD_BYTES * valueCount
                 + Math.max(cursor.getChunkSizeBytes(), cursor.getValueSizeBytes() * valueCount);
+    }
+
+    /** Returns how many of the next {@code maxRowCount} rows, at least one, begin in the current page and fit in {@code maxBytes}. */
+    int getRowLimit(long maxBytes, int maxRowCount) {
+        checkFormat(fillPendingLevels(), "a nested column has too few rows");
+        long maxEntryCount = maxBytes / (ENTRY_OVERHEAD_BYTES + (long) cursor.getValueSizeBytes());
+        int rowCount = 0;
+        for (int offset = 1; offset <= maxEntryCount && rowCount < maxRowCount; offset++) {
+            if (pendingStart + offset == pendingEnd) {
+                if (undecodedLevelCount == 0) {
+                    return rowCount + 1;
+                }
+                decodePendingLevels();
+            }
+            rowCount += pendingLevels[pendingStart + offset] == 0 ? 1 : 0;
+        }
+        return Math.max(1, rowCount);
     }
 
     int getEntryCount() {
@@ -68,11 +86,12 @@ final class LeafReader implements AutoCloseable {
         int startedRowCount = 0;
         while (fillPendingLevels()) {
             int end = pendingStart;
-            while (end < pendingEnd && (pendingLevels[end] != 0 || startedRowCount < rowCount)) {
+            int maxEnd = Math.min(pendingEnd, pendingStart + LEVEL_BUFFER_SIZE);
+            while (end < maxEnd && (pendingLevels[end] != 0 || startedRowCount < rowCount)) {
                 startedRowCount += pendingLevels[end++] == 0 ? 1 : 0;
             }
             appendEntries(end - pendingStart);
-            if (end < pendingEnd) {
+            if (end < maxEnd) {
                 break;
             }
         }
@@ -90,14 +109,25 @@ final class LeafReader implements AutoCloseable {
             undecodedLevelCount = cursor.advancePage();
             page = cursor.openPage();
         }
-        pendingStart = 0;
-        pendingEnd = Math.min(undecodedLevelCount, LEVEL_BUFFER_SIZE);
-        undecodedLevelCount -= pendingEnd;
+        decodePendingLevels();
+        return true;
+    }
+
+    /** Appends further repetition levels of the current page to the pending ones. */
+    private void decodePendingLevels() {
+        int count = Math.min(undecodedLevelCount, LEVEL_BUFFER_SIZE);
+        if (pendingStart > 0) {
+            pendingEnd -= pendingStart;
+            System.arraycopy(pendingLevels, pendingStart, pendingLevels, 0, pendingEnd);
+            pendingStart = 0;
+        }
+        pendingLevels = Ints.ensureCapacity(pendingLevels, pendingEnd + count, pendingEnd);
         HybridDecoder levels = requireNonNull(page).repetitionLevels();
         if (levels != null) {
-            levels.read(pendingLevels, 0, pendingEnd);
+            levels.read(pendingLevels, pendingEnd, count);
         }
-        return true;
+        pendingEnd += count;
+        undecodedLevelCount -= count;
     }
 
     private void appendEntries(int count) {

@@ -40,6 +40,7 @@ final class NestedColumnReader implements ColumnReader {
     private final InputFile file;
     private final ParquetFooter.RowGroup rowGroup;
     private final List<LeafReader> leaves = new ArrayList<>();
+    private final List<Long> leafSizesBytes = new ArrayList<>();
     private final Assembler root;
     private long estimatedSizeBytes;
 
@@ -59,19 +60,41 @@ final class NestedColumnReader implements ColumnReader {
 
     @Override
     public int getRowLimit(long maxBytes) {
+        readSkippedRows();
+        return getRowLimitOfLeaves(maxBytes);
+    }
+
+    /** A leaf gets an equal share of {@code maxBytes}, or its share of the column's size if that is larger. */
+    private int getRowLimitOfLeaves(long maxBytes) {
+        int rowLimit = estimateRowLimit(maxBytes);
+        if (estimatedSizeBytes > FlatColumnReader.MAX_OVERSHOOT_FACTOR * maxBytes) {
+            for (int i = 0; i < leaves.size(); i++) {
+                double share = Math.max(1.0 / leaves.size(), (double) leafSizesBytes.get(i) / estimatedSizeBytes);
+                rowLimit = leaves.get(i).getRowLimit((long) (share * maxBytes), rowLimit);
+            }
+        }
+        return rowLimit;
+    }
+
+    @Override
+    public int estimateRowLimit(long maxBytes) {
         return ColumnSource.getRowLimit(maxBytes, estimatedSizeBytes / rowGroup.rowCount());
     }
 
     @Override
     public Vector read(int rowCount, int @Nullable [] rows, int count) {
-        while (skippedRowCount > 0) {
-            int step = (int) Math.min(getRowLimit(ColumnSource.TARGET_COLUMN_BYTES), skippedRowCount);
-            readLeaves(step);
-            skippedRowCount -= step;
-        }
+        readSkippedRows();
         readLeaves(rowCount);
         Vector vector = assembleField(root, rowCount);
         return rows == null ? vector : vector.gather(rows, count);
+    }
+
+    private void readSkippedRows() {
+        while (skippedRowCount > 0) {
+            int step = (int) Math.min(getRowLimitOfLeaves(ColumnSource.TARGET_COLUMN_BYTES), skippedRowCount);
+            readLeaves(step);
+            skippedRowCount -= step;
+        }
     }
 
     private void readLeaves(int rowCount) {
@@ -88,8 +111,9 @@ final class NestedColumnReader implements ColumnReader {
             PageCursor cursor = new PageCursor(file, rowGroup.chunks().get(primitive.leafIndex()), primitive, type);
             LeafReader leaf = new LeafReader(cursor, primitive, type);
             leaves.add(leaf);
-            estimatedSizeBytes += leaf.estimateChunkSizeBytes(
-                    rowGroup.chunks().get(primitive.leafIndex()).valueCount());
+            leafSizesBytes.add(leaf.estimateChunkSizeBytes(
+                    rowGroup.chunks().get(primitive.leafIndex()).valueCount()));
+            estimatedSizeBytes += leafSizesBytes.getLast();
             NullExpander expander = new NullExpander(type);
             return new Assembler(leaf, () -> {
                 boolean[] nulls = findNulls(leaf, enclosing, nonNullLevel);

@@ -33,6 +33,11 @@ public final class RowGroupSource implements ColumnSource {
     private final long[] readerPositions;
     private final int[] variableWidthColumns;
     private final IntPredicate isReadAfterFilters;
+
+    /** The batch of the last {@link #advance}, of which {@link #selectRange} makes a part the current one. */
+    private long fullBatchStart;
+
+    private int fullBatchSize;
     private long batchStart;
     private int batchSize;
 
@@ -89,15 +94,31 @@ public final class RowGroupSource implements ColumnSource {
 
     @Override
     public int advance() {
-        batchStart += batchSize;
+        fullBatchStart += fullBatchSize;
+        batchStart = fullBatchStart;
         batchSize = (int) Math.min(Batch.TARGET_ROW_COUNT, rowGroup.rowCount() - batchStart);
         for (int i = 0; i < variableWidthColumns.length && batchSize > 1; i++) {
-            batchSize = Math.min(batchSize, getRowLimit(variableWidthColumns[i]));
+            batchSize = Math.min(
+                    batchSize, getRowLimit(variableWidthColumns[i], isReadAfterFilters.test(variableWidthColumns[i])));
+        }
+        fullBatchSize = batchSize;
+        return batchSize;
+    }
+
+    /** The size of nested rows is known only after the preceding ones are decoded, which waits until a row passes the filters. */
+    @Override
+    public int selectRange(int firstRow, int maxRowCount) {
+        batchStart = fullBatchStart + firstRow;
+        batchSize = maxRowCount;
+        for (int column : variableWidthColumns) {
+            if (readers[column] instanceof NestedColumnReader && isReadAfterFilters.test(column)) {
+                batchSize = Math.min(batchSize, getRowLimit(column, false));
+            }
         }
         return batchSize;
     }
 
-    private int getRowLimit(int column) {
+    private int getRowLimit(int column, boolean isEstimate) {
         int maxBytes = Math.min(TARGET_COLUMN_BYTES, TARGET_BATCH_BYTES / variableWidthColumns.length);
         try {
             return switch (bindings.get(column)) {
@@ -105,9 +126,11 @@ public final class RowGroupSource implements ColumnSource {
                     ColumnSource.getRowLimit(
                             maxBytes, constant.value() instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0);
                 case ColumnBinding.RowPosition _, ColumnBinding.Inherited _ -> Batch.TARGET_ROW_COUNT;
+                case ColumnBinding.Stored stored
+                when canStayUnopened(column, stored, maxBytes) -> Batch.TARGET_ROW_COUNT;
                 case ColumnBinding.Stored stored ->
-                    canStayUnopened(column, stored, maxBytes)
-                            ? Batch.TARGET_ROW_COUNT
+                    isEstimate
+                            ? seekReader(column, stored).estimateRowLimit(maxBytes)
                             : seekReader(column, stored).getRowLimit(maxBytes);
             };
         } catch (RuntimeException e) {

@@ -21,6 +21,18 @@ public interface ColumnSource extends AutoCloseable {
     int advance();
 
     /**
+     * Restricts the reads of the columns that follow the filters to a range of the batch in which they have a bounded size. Their
+     * row numbers then count from {@code firstRow}, and each can be read once for each range.
+     *
+     * @param firstRow the start of the range in the batch: 0 in the first call, and then not before the end of the previous range
+     * @param maxRowCount the number of the batch's rows from {@code firstRow} on
+     * @return the row count of the range
+     */
+    default int selectRange(int firstRow, int maxRowCount) {
+        return maxRowCount;
+    }
+
+    /**
      * Returns some rows of the current batch. Each column is read at most once for a batch, and the result is valid until
      * {@link #advance()}.
      *

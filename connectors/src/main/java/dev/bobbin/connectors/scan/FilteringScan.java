@@ -7,6 +7,9 @@ import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.functions.expression.RowSelector;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,10 @@ public final class FilteringScan implements BatchSource {
     private int[] selectedRows = new int[0];
     private int passingCount;
     private boolean allRowsPass;
+    private int batchRowCount;
+
+    /** The passing rows at the end of the batch that did not fit in the ranges returned so far. */
+    private int unreturnedCount;
 
     public FilteringScan(ColumnSource source, ScanRequest request) {
         this.source = source;
@@ -52,6 +59,10 @@ public final class FilteringScan implements BatchSource {
 
     @Override
     public @Nullable Batch next() {
+        if (unreturnedCount > 0) {
+            int firstRow = getPassingRow(passingCount - unreturnedCount);
+            return readRange(firstRow, source.selectRange(firstRow, batchRowCount - firstRow));
+        }
         for (int rowCount = source.advance(); rowCount > 0; rowCount = source.advance()) {
             request.progressListener().recordInput(rowCount);
             startBatch(rowCount);
@@ -59,7 +70,12 @@ public final class FilteringScan implements BatchSource {
                 applyFilter(filter);
             }
             if (passingCount > 0) {
-                return readColumns(outputColumns, true);
+                int rangeRowCount = source.selectRange(0, rowCount);
+                if (rangeRowCount == rowCount) {
+                    return readColumns(outputColumns, true);
+                }
+                unreturnedCount = passingCount;
+                return getPassingRow(0) < rangeRowCount ? readRange(0, rangeRowCount) : next();
             }
         }
         return null;
@@ -67,6 +83,7 @@ public final class FilteringScan implements BatchSource {
 
     private void startBatch(int rowCount) {
         Arrays.fill(vectors, null);
+        batchRowCount = rowCount;
         passingCount = rowCount;
         allRowsPass = true;
         if (filterColumns.length > 0 && passingRows.length < rowCount) {
@@ -112,6 +129,33 @@ public final class FilteringScan implements BatchSource {
             vectors[columns[i]] = result[i];
         }
         return new Batch(passingCount, result);
+    }
+
+    private int getPassingRow(int index) {
+        return allRowsPass ? index : passingRows[index];
+    }
+
+    /** Returns the passing rows among the {@code rowCount} rows of the batch from {@code firstRow} on. */
+    private Batch readRange(int firstRow, int rowCount) {
+        int[] indexes = IntStream.range(passingCount - unreturnedCount, passingCount)
+                .takeWhile(index -> getPassingRow(index) < firstRow + rowCount)
+                .toArray();
+        unreturnedCount -= indexes.length;
+        int[] rows = IntStream.of(indexes)
+                .map(index -> getPassingRow(index) - firstRow)
+                .toArray();
+        Map<Integer, Vector> rangeVectors = new HashMap<>();
+        Vector[] result = new Vector[outputColumns.length];
+        Arrays.setAll(
+                result,
+                i -> rangeVectors.computeIfAbsent(outputColumns[i], column -> {
+                    Vector vector = vectors[column];
+                    return flatteners[column].flattenNumbers(
+                            vector == null
+                                    ? source.readColumn(column, rows, rows.length)
+                                    : vector.gather(indexes, indexes.length));
+                }));
+        return new Batch(rows.length, result);
     }
 
     @Override

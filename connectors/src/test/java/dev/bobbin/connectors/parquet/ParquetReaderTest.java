@@ -3,14 +3,25 @@ package dev.bobbin.connectors.parquet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.connectors.Catalog;
+import dev.bobbin.connectors.ScanFilter;
+import dev.bobbin.connectors.ScanRequest;
 import dev.bobbin.connectors.Scans;
+import dev.bobbin.connectors.Table;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.stage.Split;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +90,51 @@ class ParquetReaderTest {
                 file,
                 "SELECT nullif(hash(i) % 3000000, 7)::BIGINT AS a, CASE WHEN i % 9 > 0 THEN repeat('ab' || i, if(i % 20000 = 1, 90000, i % 7)) END AS b FROM range(70000) r(i)",
                 "");
+        ParquetFiles.assertReadsLikeDuckDb(root, file);
+    }
+
+    /** A {@code period} of 0 means no filter. Otherwise the filter also drops every batch before the long rows. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "50000, 0", "0, 1", "50000, 1", "50000, 3", "50000, 700"})
+    void boundsABatchOfArraysThatAreFarLongerThanTheAverage(int firstLongRow, int period) throws IOException {
+        DuckDb.writeParquet(
+                root.resolve("s/t/data.parquet"),
+                "SELECT i, range(i, i + if(i - %d BETWEEN 0 AND 999, 2000, 0)) AS items, -i AS negative FROM range(100000) r(i)"
+                        .formatted(firstLongRow),
+                "");
+        Catalog catalog = Scans.createFilesCatalog(root);
+        Table table = Scans.getTable(catalog, "s", "t");
+        LongPredicate isSelected = row -> period == 0 || (row >= firstLongRow && row % period == 0);
+        List<ScanFilter> filters = period == 0
+                ? List.of()
+                : List.of(Scans.createFilter(0, value -> isSelected.test(((Value.LongValue) value).value())));
+        ScanRequest request =
+                new ScanRequest(table.getColumns(), List.of(0, 1, 2, 2), filters, Expression.TRUE, _ -> {});
+        PrimitiveIterator.OfLong expectedRows =
+                LongStream.range(0, 100_000).filter(isSelected).iterator();
+        Split split = table.listSplits(table.getColumns(), Expression.TRUE).getFirst();
+        try (BatchSource scan = catalog.openSplit(table.getHandle(), split, request)) {
+            for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
+                assertThat(batch.getLogicalSizeBytes()).isLessThan(4 << 20);
+                for (List<Value> actual : Scans.toRows(batch)) {
+                    long row = expectedRows.nextLong();
+                    int length = row >= firstLongRow && row < firstLongRow + 1000 ? 2000 : 0;
+                    Value items = new Value.ArrayValue(LongStream.range(row, row + length)
+                            .<Value>mapToObj(Value::of)
+                            .toList());
+                    assertThat(actual).isEqualTo(List.of(Value.of(row), items, Value.of(-row), Value.of(-row)));
+                }
+            }
+        }
+        assertThat(expectedRows.hasNext()).isFalse();
+    }
+
+    @Test
+    void readsSkewedMapsAndRowsLikeDuckDb() throws Exception {
+        Path file = root.resolve("s/t/data.parquet");
+        DuckDb.writeParquet(file, """
+                SELECT map(items, list_transform(items, lambda item: 'v' || item)) AS entries, {'id': i, 'lists': [items, NULL]} AS record, 't' || i AS text
+                FROM (SELECT i, if(i % 11 = 0, NULL, range(if(i // 100 % 45 = 4, 3200, i % 3))) AS items FROM range(9000) r(i))""", "");
         ParquetFiles.assertReadsLikeDuckDb(root, file);
     }
 
