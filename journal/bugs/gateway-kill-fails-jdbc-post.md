@@ -1,8 +1,11 @@
-# Without HAProxy, a killed gateway fails the JDBC submissions that it had accepted (open)
+# The kill of a gateway without HAProxy fails a JDBC submission
 
-- **Found by:** The promise check, once stock clients ran in its gateway kills.
-- **Symptom:** "Connection reset" before the query had an ID.
-- **Cause:** The driver does not repeat a POST, and the connection dies with the process.
-- **Fix:** None is possible inside the gateway. The shipped HAProxy configuration repeats the request.
+**Still open.**
+
+- **Found by:** A developer of the promise check.
+- **Symptom:** A JDBC statement whose POST the killed gateway had accepted fails with "Connection reset". It has no effect, since a query starts with its first poll.
+- **Cause:** The driver does not repeat a POST whose new connection breaks, even if a successor already listens.
+- **Fix:** None within a gateway: the kernel closes the connections of a dead process. Only another process that reads and repeats the request can hide that, which is what `deploy/haproxy.cfg` does.
+- **Failed attempts:** None.
 - **Cost:** None.
-- **Test:** `CheckPromisesIT` allows this error only without HAProxy.
+- **Test:** `KnownSubmissionIssuesTest`, an expected failure.

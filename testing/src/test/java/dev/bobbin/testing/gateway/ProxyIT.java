@@ -62,9 +62,14 @@ class ProxyIT {
 
     /** A function can build a value of 16 MB. */
     @Test
-    @ExpectedFailure("cut-page-over-8-mb-fails-client")
     void cutPageWithTheLargestValueBecomesStatus502() throws IOException {
-        checkCutPages(17_000_000);
+        checkCutPages(17_000_000, 24_900_000);
+    }
+
+    @Test
+    @ExpectedFailure("cut-large-page-fails-client")
+    void cutPageWithTwoOfTheLargestValuesBecomesStatus502() throws IOException {
+        checkCutPages(34_000_000);
     }
 
     private void checkCutPages(int... pageSizesBytes) throws IOException {
