@@ -2,7 +2,6 @@ package dev.bobbin.gateway;
 
 import com.google.common.io.Closer;
 import dev.bobbin.core.config.Configuration;
-import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.gateway.api.AdminApi;
 import dev.bobbin.gateway.api.ApiRoutes;
 import dev.bobbin.gateway.api.CommitLeaseRenewer;
@@ -95,8 +94,7 @@ public final class GatewayNode implements AutoCloseable {
         Routes routes = new Routes();
         QueryApi queryApi = new QueryApi(clusters, history, queue);
         ProcedureCalls procedures = new ProcedureCalls(authenticator, dispatcher, queryApi, clusters);
-        PendingCancellations cancellations =
-                new PendingCancellations(database, settings, configuration.get(NodeConfig.DATA_DIRECTORY));
+        PendingCancellations cancellations = new PendingCancellations(database, settings, configuration);
         components.register(cancellations::close);
         components.register(new CommitLeaseRenewer(clusters, cancellations)::close);
         PendingStarts starts = new PendingStarts(database, settings, cancellations, dispatcher);

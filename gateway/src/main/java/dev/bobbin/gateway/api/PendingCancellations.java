@@ -6,6 +6,8 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.routing.SettingsLoader;
@@ -21,7 +23,6 @@ import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,12 +76,22 @@ public final class PendingCancellations implements AutoCloseable {
         }
     }
 
-    /** @param expiryMillis until this time, {@code cancellations} includes every acknowledged one that is not delivered */
-    private record LocalCopy(String gatewayId, long expiryMillis, Set<Cancellation> cancellations) {}
+    /**
+     * @param owner the node that may use {@code gatewayId} again, or null once its registration is deleted
+     * @param expiryMillis until this time, {@code cancellations} includes every acknowledged one that is not delivered
+     */
+    private record LocalCopy(
+            String gatewayId, @Nullable String owner, long expiryMillis, Set<Cancellation> cancellations) {
+        /** Two gateways with one registration would confirm each other's copies, so a cloned data directory must not keep it. */
+        boolean isReusableBy(String node) {
+            return node.equals(owner) && (expiryMillis == 0 || expiryMillis > System.currentTimeMillis());
+        }
+    }
 
     private final Database database;
     private final SettingsLoader settings;
     private final LocalStateFile<LocalCopy> copyFile;
+    private final String gatewayId;
     private final GatewayRegistrations registrations;
     private final List<PeriodicTask> storeTasks;
     private final PeriodicTask deliveryTask;
@@ -94,23 +106,33 @@ public final class PendingCancellations implements AutoCloseable {
     private volatile boolean storeFailing;
 
     @GuardedBy("this")
-    private LocalCopy savedCopy;
+    private @Nullable LocalCopy savedCopy;
 
+    private volatile @Nullable String copyOwner;
     private volatile long registeredExpiryMillis;
     private volatile long copyExpiryMillis;
     private Deadline nextRegistration = Deadline.after(Duration.ZERO);
 
-    public PendingCancellations(Database database, SettingsLoader settings, Path dataDirectory) {
+    public PendingCancellations(Database database, SettingsLoader settings, Configuration configuration) {
         this.database = database;
         this.settings = settings;
-        copyFile = new LocalStateFile<>(dataDirectory.resolve("cancellations-v1.json"), LocalCopy.class);
-        LocalCopy copy = copyFile.readValue()
-                .orElseGet(() -> new LocalCopy(UUID.randomUUID().toString(), 0, Set.of()));
-        copy.cancellations().forEach(cancellation -> undelivered.put(cancellation.queryId(), cancellation));
-        savedCopy = copy;
+        copyFile = new LocalStateFile<>(
+                configuration.get(NodeConfig.DATA_DIRECTORY).resolve("cancellations-v1.json"), LocalCopy.class);
+        String node = configuration.find(NodeConfig.ID).orElse("") + "@" + configuration.get(NodeConfig.HOST);
+        Optional<LocalCopy> storedCopy = copyFile.readValue();
+        storedCopy
+                .map(LocalCopy::cancellations)
+                .orElse(Set.of())
+                .forEach(cancellation -> undelivered.put(cancellation.queryId(), cancellation));
+        savedCopy = storedCopy.orElse(null);
+        LocalCopy copy = storedCopy
+                .filter(stored -> stored.isReusableBy(node))
+                .orElseGet(() -> new LocalCopy(UUID.randomUUID().toString(), node, 0, Set.of()));
+        gatewayId = copy.gatewayId();
+        copyOwner = node;
         registeredExpiryMillis = copy.expiryMillis();
         copyExpiryMillis = copy.expiryMillis();
-        registrations = new GatewayRegistrations(database, copy.gatewayId());
+        registrations = new GatewayRegistrations(database, gatewayId);
         storeTasks = List.of(
                 new PeriodicTask("register-gateway", INTERVAL, this::renewRegistration).start(),
                 new PeriodicTask("copy-cancellations", INTERVAL, this::copyCancellations).start());
@@ -244,7 +266,8 @@ public final class PendingCancellations implements AutoCloseable {
 
     private synchronized void saveCopy() {
         LocalCopy copy = new LocalCopy(
-                savedCopy.gatewayId(),
+                gatewayId,
+                copyOwner,
                 copyExpiryMillis,
                 Set.copyOf(Arrays.asList(undelivered.values().toArray(new Cancellation[0]))));
         if (!copy.equals(savedCopy) || !copyFile.exists()) {
@@ -313,6 +336,8 @@ public final class PendingCancellations implements AutoCloseable {
                 copyExpiryMillis = 0;
                 saveCopy();
                 registrations.deleteRegistration();
+                copyOwner = null;
+                saveCopy();
             } catch (StoreUnavailableException | UncheckedIOException e) {
                 LOG.warn("The gateway's registration stays in the store until it expires", e);
             }

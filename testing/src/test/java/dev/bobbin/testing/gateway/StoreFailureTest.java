@@ -114,6 +114,29 @@ class StoreFailureTest {
         Await.until(deployment.getQuery(running).end::isDone);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCloneOfAGatewayHasItsOwnRegistration(boolean clonedWhileRunning) throws IOException {
+        deployment.startReadyGateway("first");
+        Path copyFile = deployment.awaitCancellationCopy("first");
+        if (!clonedWhileRunning) {
+            deployment.stopGateway("first");
+        }
+        Files.copy(copyFile, Files.createDirectory(directory.resolve("clone")).resolve(copyFile.getFileName()));
+        if (clonedWhileRunning) {
+            deployment.properties.put("node.id", "clone");
+        } else {
+            deployment.startGateway("first");
+        }
+        deployment.startGateway("clone");
+
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            Await.until(() -> database.query("SELECT 1 FROM gateway_registration", _ -> true)
+                            .size()
+                    == 2);
+        }
+    }
+
     /** A killed gateway leaves its registration in the store. */
     @Test
     @ExpectedFailure("commit-waits-for-gateway")
