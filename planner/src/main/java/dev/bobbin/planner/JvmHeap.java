@@ -1,9 +1,11 @@
 package dev.bobbin.planner;
 
 import com.sun.management.ThreadMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.util.Arrays;
 import java.util.List;
 
 /** The heap of this JVM. */
@@ -11,6 +13,10 @@ final class JvmHeap implements PlanningHeapGuard.Heap {
     private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private final List<MemoryPoolMXBean> tenuredPools = ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
+            .toList();
+
+    private final List<GarbageCollectorMXBean> youngCollectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .filter(collector -> Arrays.stream(collector.getMemoryPoolNames()).anyMatch(name -> name.contains("Eden")))
             .toList();
 
     @Override
@@ -28,6 +34,13 @@ final class JvmHeap implements PlanningHeapGuard.Heap {
     @Override
     public long getThreadAllocatedBytes() {
         return threads.getCurrentThreadAllocatedBytes();
+    }
+
+    @Override
+    public long getCollectionCount() {
+        return youngCollectors.stream()
+                .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+                .sum();
     }
 
     @Override

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlanningMemoryTest {
     /** The statement may be refused. Planning runs on other threads, so the allocations of all threads count. */
@@ -76,10 +78,31 @@ class PlanningMemoryTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"400, false", "750, true"})
+    void concurrentCollectionIsJudgedAfterItHasFreedItsGarbage(long liveBytes, boolean expectsFailure) {
+        FakeHeap heap = new FakeHeap();
+        heap.isConcurrent = true;
+        try (PlanningHeapGuard.Job job = new PlanningHeapGuard(heap).startJob()) {
+            heap.allocatedBytes = 780;
+            heap.liveBytes = liveBytes;
+            heap.garbageBytes = 780 - liveBytes;
+            job.checkHeap();
+
+            heap.allocatedBytes += 100;
+            heap.collectionCount += 9;
+            heap.garbageBytes = 0;
+
+            assertThat(catchThrowable(job::checkHeap) != null).isEqualTo(expectsFailure);
+        }
+    }
+
     private static final class FakeHeap implements PlanningHeapGuard.Heap {
         long allocatedBytes;
         long liveBytes;
         long garbageBytes;
+        long collectionCount;
+        boolean isConcurrent;
 
         @Override
         public long getMaxBytes() {
@@ -97,8 +120,13 @@ class PlanningMemoryTest {
         }
 
         @Override
+        public long getCollectionCount() {
+            return collectionCount;
+        }
+
+        @Override
         public void collectGarbage() {
-            garbageBytes = 0;
+            garbageBytes = isConcurrent ? garbageBytes : 0;
         }
     }
 }

@@ -89,9 +89,11 @@ public final class JvmOptions {
                     case COORDINATOR ->
                         List.of(
                                 "-XX:+UseG1GC",
-                                // Marking starts early, so that garbage alone does not make planning force a full
+                                // Marking starts early, so that garbage alone does not make planning request a
                                 // collection.
                                 "-XX:-G1UseAdaptiveIHOP",
+                                // The pause of a full collection can exceed the election timeout.
+                                "-XX:+ExplicitGCInvokesConcurrent",
                                 "-Xms256m",
                                 formatSize("-Xmx", scaleMemory(4, 16 * GIB)),
                                 "-XX:+ExitOnOutOfMemoryError");

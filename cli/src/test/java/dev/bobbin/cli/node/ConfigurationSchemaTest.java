@@ -61,6 +61,12 @@ class ConfigurationSchemaTest {
     }
 
     @Test
+    void collectionThatPlanningRequestsDoesNotPauseTheCoordinator() {
+        assertThat(JvmOptions.create(Role.COORDINATOR, Configuration.of(Map.of())))
+                .contains("-XX:+UseG1GC", "-XX:+ExplicitGCInvokesConcurrent");
+    }
+
+    @Test
     void jvmOptionsDivideTheWorkersMemoryAndCanBeOverriddenByRole() {
         Configuration configuration =
                 Configuration.of(Map.of("worker.memory", "4GB", "jvm.options.worker", "-XX:+UseG1GC -Xss2m"));

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.files;
 
 import dev.bobbin.connectors.ColumnStatistics;
 import dev.bobbin.connectors.CountedTable;
+import dev.bobbin.connectors.SplitListing;
 import dev.bobbin.connectors.TableContents;
 import dev.bobbin.connectors.files.ParquetFormat.ParquetFile;
 import dev.bobbin.connectors.parquet.ColumnBinding;
@@ -119,6 +120,7 @@ final class ParquetTable extends CountedTable implements TableContents {
                 if (pruner.mayMatch(column -> bindings.get(column).getRange(group))) {
                     ParquetFormat.RowGroupSplit target =
                             new ParquetFormat.RowGroupSplit(directory.toDataFile(file.entry()), index);
+                    SplitListing.reportSplits(1);
                     splits.add(new Split(
                             group.getSizeBytes(),
                             estimateReadSizeBytes(group, bindings),

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.files;
 
 import com.google.common.collect.Maps;
 import dev.bobbin.connectors.ColumnStatistics;
+import dev.bobbin.connectors.SplitListing;
 import dev.bobbin.connectors.TableContents;
 import dev.bobbin.connectors.scan.PartitionPruner;
 import dev.bobbin.connectors.statistics.TableSampler;
@@ -100,6 +101,7 @@ record TextFileTable(
                         scannedScales,
                         scannedTypes,
                         requiresKnownFields);
+                SplitListing.reportSplits(1);
                 splits.add(new Split(rangeBytes, head.estimatedRowCount() / count, RecordCodec.encode(split)));
             }
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import dev.bobbin.connectors.ColumnStatistics;
 import dev.bobbin.connectors.ScanRequest;
+import dev.bobbin.connectors.SplitListing;
 import dev.bobbin.connectors.Table;
 import dev.bobbin.connectors.scan.ColumnSource;
 import dev.bobbin.connectors.scan.FilteringScan;
@@ -83,7 +84,10 @@ final class GeneratedTable implements Table {
         long rowCount = Math.ceilDiv(getRowCount(), partCount);
         long sizeBytes = rowCount * NOMINAL_VALUE_SIZE_BYTES * getColumns().size();
         return IntStream.range(0, partCount)
-                .mapToObj(part -> new Split(sizeBytes, rowCount, RecordCodec.encode(new Part(part, partCount))))
+                .mapToObj(part -> {
+                    SplitListing.reportSplits(1);
+                    return new Split(sizeBytes, rowCount, RecordCodec.encode(new Part(part, partCount)));
+                })
                 .toList();
     }
 

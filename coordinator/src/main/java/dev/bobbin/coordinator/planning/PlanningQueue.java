@@ -6,15 +6,15 @@ import com.google.common.collect.SetMultimap;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.planner.PlanningThreads;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -23,13 +23,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Starts planning jobs in order, a few at a time, so that a burst does not take the CPU from the scheduler and the log. A
  * job releases its slot after {@link #SLOT_TIMEOUT_MILLIS} and continues, so a long one does not delay the others.
+ * It also releases its slot when it needs one of the {@link LargeScanPermits}.
  */
 final class PlanningQueue implements AutoCloseable {
+    static final int LARGE_SCAN_PERMIT_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
     private static final Logger LOG = LoggerFactory.getLogger(PlanningQueue.class);
     private static final int MIN_SLOT_COUNT = 4;
     private static final long SLOT_TIMEOUT_MILLIS = 100;
 
     private final ExecutorService slots;
+    private final LargeScanPermits largeScans = new LargeScanPermits(LARGE_SCAN_PERMIT_COUNT, Duration.ofSeconds(10));
     private final SetMultimap<QueryId, CompletableFuture<?>> pendingResults =
             Multimaps.synchronizedSetMultimap(HashMultimap.create());
 
@@ -69,22 +73,24 @@ final class PlanningQueue implements AutoCloseable {
         List.of(pendingResults.keySet().toArray(new QueryId[0])).forEach(this::cancel);
     }
 
-    private static void runInSlot(Runnable completion, CompletableFuture<?> result) {
-        Future<?> running = PlanningThreads.submit(() -> {
-            completion.run();
-            return true;
-        });
+    private void runInSlot(Runnable completion, CompletableFuture<?> result) {
+        CountDownLatch slotReleased = new CountDownLatch(1);
+        Future<?> running = PlanningThreads.submit(() -> largeScans.runJob(
+                () -> {
+                    completion.run();
+                    return true;
+                },
+                slotReleased::countDown));
         var _ = result.whenComplete((_, _) -> {
+            slotReleased.countDown();
             if (result.isCancelled()) {
                 running.cancel(true);
             }
         });
         try {
-            running.get(SLOT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+            var _ = slotReleased.await(SLOT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-        } catch (TimeoutException | CancellationException | ExecutionException _) {
-            // The outcome reaches the caller through result.
         }
     }
 }

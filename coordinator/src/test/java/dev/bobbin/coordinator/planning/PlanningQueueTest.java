@@ -2,15 +2,16 @@ package dev.bobbin.coordinator.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import dev.bobbin.connectors.SplitListing;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.ThreadControl;
-import dev.bobbin.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,18 +22,46 @@ class PlanningQueueTest {
 
     /** Each started job keeps its splits and tasks in the heap. */
     @Test
-    @ExpectedFailure("large-scan-burst-causes-elections")
-    void burstOfLongJobsDoesNotStartAtOnce() throws InterruptedException {
-        CountDownLatch started = new CountDownLatch(100);
+    void burstOfLargeScansIsPlannedInTurnAndDelaysNoSmallScan() throws InterruptedException {
+        int jobCount = 100;
+        CountDownLatch started = new CountDownLatch(jobCount);
+        Semaphore listed = new Semaphore(0);
+        CompletableFuture<Boolean> finish = new CompletableFuture<>();
         try (PlanningQueue queue = new PlanningQueue("test-")) {
-            for (int index = 0; index < 100; index++) {
-                var _ = queue.submit(new QueryId("q" + index + "_c1"), () -> {
-                    started.countDown();
-                    return Uninterruptibles.awaitUninterruptibly(started, Duration.ofSeconds(40));
-                });
-            }
-            assertThat(started.await(30, TimeUnit.SECONDS)).isFalse();
+            List<CompletableFuture<Boolean>> results = IntStream.range(0, jobCount)
+                    .mapToObj(index -> queue.submit(new QueryId("q" + index + "_c1"), () -> {
+                        started.countDown();
+                        SplitListing.reportSplits(LargeScanPermits.MAX_SMALL_SPLIT_COUNT + 1);
+                        listed.release();
+                        return finish.join();
+                    }))
+                    .toList();
+            started.await();
+            listed.acquire(PlanningQueue.LARGE_SCAN_PERMIT_COUNT);
+            CompletableFuture<Boolean> small = queue.submit(new QueryId("small_c1"), () -> {
+                SplitListing.reportSplits(LargeScanPermits.MAX_SMALL_SPLIT_COUNT);
+                return true;
+            });
+
+            assertThat(small.join()).isTrue();
+            assertThat(listed.availablePermits()).isZero();
+
+            finish.complete(true);
+            assertThat(results).allMatch(CompletableFuture::join);
         }
+    }
+
+    @Test
+    void largeScanThatHangsLosesItsPermit() {
+        LargeScanPermits permits = new LargeScanPermits(1, Duration.ofMillis(50));
+        Supplier<Boolean> scan = () -> {
+            SplitListing.reportSplits(LargeScanPermits.MAX_SMALL_SPLIT_COUNT + 1);
+            return true;
+        };
+
+        // The outer job has the only permit, and does not end before the inner one.
+        assertThat(permits.runJob(() -> scan.get() && permits.runJob(scan, () -> {}), () -> {}))
+                .isTrue();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.bobbin.planner.adaptive;
 
 import static com.google.common.base.Verify.verify;
 
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
@@ -222,6 +223,7 @@ final class TaskPlanner {
     }
 
     private static TaskInputs readSplits(int inputId, List<Split> splits) {
+        ThreadControl.yieldIfNeeded();
         return new TaskInputs(
                 Map.of(inputId, List.copyOf(splits)),
                 Map.of(),

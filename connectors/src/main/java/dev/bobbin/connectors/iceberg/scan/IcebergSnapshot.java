@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import dev.bobbin.connectors.ColumnStatistics;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.HiddenColumns;
+import dev.bobbin.connectors.SplitListing;
 import dev.bobbin.connectors.StoredTable;
 import dev.bobbin.connectors.TableContents;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
@@ -216,14 +217,17 @@ public final class IcebergSnapshot implements TableContents {
                 .translateFilter(filter);
         double readFraction = estimateReadFraction(fieldIds);
         List<Split> splits = new ArrayList<>();
-        List<FileSplits> files =
-                translated.op() == Operation.TRUE ? summary.get().files() : planFiles(translated, false, _ -> {});
+        // The files of a filtered scan take as much heap as their splits, so they count too.
+        List<FileSplits> files = translated.op() == Operation.TRUE
+                ? summary.get().files()
+                : planFiles(translated, false, batch -> SplitListing.reportSplits(batch.size()));
         for (FileSplits file : files) {
             for (IcebergSplit split : file.splits()) {
                 if (pruner.mayMatch(column -> split.findConstant(fieldIds.get(column)))) {
                     long sizeBytes = split.end() - split.start();
                     long rowCount = Math.round(
                             (double) file.rowCount() * sizeBytes / split.file().sizeBytes());
+                    SplitListing.reportSplits(1);
                     splits.add(new Split(
                             sizeBytes,
                             Math.round(sizeBytes * readFraction),
