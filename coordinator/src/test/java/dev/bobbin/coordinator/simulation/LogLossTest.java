@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.session.Session;
 import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.LogPosition;
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +109,56 @@ class LogLossTest {
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10));
         cluster.events.runFor(5000);
         assertThat(client.queryId).isNotNull();
+    }
+
+    @Test
+    void lossIsDetectedIfEverySyncTakesSeconds() {
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.positionSyncMillis = 8000);
+
+        assertLossOfARegistrationIsDetected();
+    }
+
+    @Test
+    void lossIsDetectedIfTheSpoolNodesAreReconnecting() {
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.crash(true));
+        cluster.events.runFor(100);
+        cluster.events.schedule(500, () -> cluster.spoolNodes.forEach(SimulatedSpoolNode::start));
+
+        assertLossOfARegistrationIsDetected();
+    }
+
+    @Test
+    @ExpectedFailure("log-loss-without-working-spool")
+    void lossIsDetectedIfAllSpoolDisksAreStalled() {
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.diskHealth = DiskStatus.Health.WRITES_STALLED);
+        cluster.events.runFor(5000);
+
+        assertLossOfARegistrationIsDetected();
+    }
+
+    @Test
+    void healthyNodesThatNeverSyncDelayOnlyTheFirstRegistration() {
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.positionSyncMillis = 3_600_000);
+
+        assertThat(awaitRegistration()).isLessThan(31_000);
+        assertThat(awaitRegistration()).isLessThan(100);
+    }
+
+    private long awaitRegistration() {
+        cluster.options.minPlanningMillis = 3_600_000;
+        CompletableFuture<?> response =
+                cluster.getLeaderRequests().register("unplanned", Session.of("user", null, null, 0), null);
+        return cluster.events.runUntil("the registration", 60_000, response::isDone);
+    }
+
+    private void assertLossOfARegistrationIsDetected() {
+        int entryCount = cluster.log.entries.size();
+        awaitRegistration();
+        assertLossIsDetectedAfterCrash(entryCount);
     }
 
     private void assertLossIsDetectedAfterCrash(int entryCount) {

@@ -88,6 +88,7 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
 
     private final List<Link<SpoolControlMessage>> controlLinks = new ArrayList<>();
     private ReplicaCatalog<Replica> catalog;
+    long positionSyncMillis;
     LogPosition savedPosition;
     private long busyUntilMillis;
     private long highestTerm;
@@ -225,8 +226,15 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     @Override
     public void startLogPositionSave(Consumer<LogPosition> onSaved) {
         if (diskHealth == DiskStatus.Health.HEALTHY) {
-            savedPosition = catalog.getLogPosition();
-            onSaved.accept(savedPosition);
+            Runnable save = () -> {
+                savedPosition = catalog.getLogPosition();
+                onSaved.accept(savedPosition);
+            };
+            if (positionSyncMillis == 0) {
+                save.run();
+            } else {
+                schedule(positionSyncMillis, save);
+            }
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spool nodes that stall, pause or are cut off while their replicas stay intact. */
 class SpoolOutageTest {
@@ -173,6 +174,25 @@ class SpoolOutageTest {
     }
 
     @Test
+    void twoBriefOutagesOnDifferentWorkersStartNoRecomputation() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 10), StageSpec.of(1, 1, List.of(0), 60_000)));
+        // A simulated attempt reads its input when it ends.
+        for (int attemptCount : List.of(2, 3)) {
+            cluster.events.runUntil("a reader", 120_000, () -> cluster.startedAttempts.size() >= attemptCount);
+            SimulatedWorker worker = cluster.startedAttempts.getLast().worker();
+            worker.blockedTargets.addAll(cluster.spoolNodes);
+            cluster.events.runUntil("its retry", 120_000, () -> cluster.startedAttempts.size() > attemptCount);
+            worker.blockedTargets.clear();
+        }
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+        assertThat(client.status.statistics().recomputedTaskCount()).isZero();
+    }
+
+    @Test
     void overdueCopyEndsItsRepair() {
         options.spoolNodeCount = 7;
         options.rackCount = 7;
@@ -240,12 +260,13 @@ class SpoolOutageTest {
         assertThat(client.failure).isNull();
     }
 
-    @Test
-    void inputOnTwoHealthyNodesThatNoWorkerReachesIsRecomputed() {
+    @ParameterizedTest
+    @ValueSource(longs = {5000, 60_000, 180_000})
+    void inputOnTwoHealthyNodesThatNoWorkerReachesIsRecomputed(long readerMillis) {
         options.spoolNodeCount = 4;
         SimulatedCluster cluster = SimulatedCluster.start(options);
-        SimulatedClient client =
-                cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 10), StageSpec.of(1, 1, List.of(0), 5000)));
+        SimulatedClient client = cluster.submit(
+                QuerySpec.of(StageSpec.of(0, 1, List.of(), 10), StageSpec.of(1, 1, List.of(0), readerMillis)));
         cluster.events.runFor(1000);
         listReplicaHolders(cluster).forEach(node -> node.blockedTargets.addAll(cluster.workers));
         cluster.runUntilDone(client);

@@ -5,8 +5,10 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SpoolControlMessage.SaveLogPosition;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /**
  * Delays an effect that cannot be undone until a spool node has synced the log sequence.
@@ -15,8 +17,10 @@ import java.util.Queue;
 public final class LogWitnesses {
     private static final int WITNESS_COUNT = 3;
 
-    /** The entries are committed, so a spool that does not answer must not stop the cluster. */
-    private static final long SAVE_TIMEOUT_MILLIS = 1000;
+    /** After this long without an answer, all working nodes are asked. */
+    private static final long RETRY_INTERVAL_MILLIS = 500;
+    /** A node that has not answered for this long is not awaited until it answers. It exceeds the default {@code spool.disk-stall-timeout}. */
+    private static final long SAVE_TIMEOUT_MILLIS = 30_000;
 
     private record Waiter(long sequence, QueryId queryId, Runnable action) {}
 
@@ -24,6 +28,10 @@ public final class LogWitnesses {
     private final SpoolNodes nodes;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private final LogLossDetector detector;
+    /** The time of each node's first repeated request since its last answer. */
+    private final Map<RemoteSpoolNode, Long> unansweredSinceMillis = new HashMap<>();
+
+    private long nextRetryMillis;
     private long requestedSequence;
     private long releasedSequence;
 
@@ -33,34 +41,66 @@ public final class LogWitnesses {
         this.detector = detector;
     }
 
-    /** Runs {@code action} once the present sequence is saved, at the timeout, or at once if no spool node works. */
+    /** Runs {@code action} once the present sequence is saved, or no spool node can save it. */
     public void runWhenSaved(QueryId queryId, Runnable action) {
         long sequence = context.getState().getSequence();
         if (sequence <= releasedSequence) {
             action.run();
             return;
         }
-        if (sequence > requestedSequence) {
-            List<RemoteSpoolNode> witnesses = nodes.getAll().stream()
-                    .filter(node -> node.isReachable() && !node.isDiskStalled())
-                    .limit(WITNESS_COUNT)
-                    .toList();
-            if (witnesses.isEmpty()) {
-                action.run();
-                return;
-            }
-            context.schedule(SAVE_TIMEOUT_MILLIS, () -> releaseWaiters(sequence));
-            requestedSequence = sequence;
-            for (RemoteSpoolNode witness : witnesses) {
-                detector.publishSequence(witness);
-                witness.send(new SaveLogPosition(context.getTerm()));
-            }
-        }
         waiters.add(new Waiter(sequence, queryId, action));
+        if (sequence > requestedSequence) {
+            streamWorkingNodes().limit(WITNESS_COUNT).forEach(this::requestSave);
+        }
     }
 
-    void onPositionSaved(LogPosition position) {
+    /** Called periodically. The entries are committed, so a spool without a working node must not stop the cluster. */
+    void checkWaiters() {
+        if (waiters.isEmpty()) {
+            delayRetry();
+        } else if (nodes.getAll().stream().noneMatch(this::canSave)) {
+            releaseWaiters(context.getState().getSequence());
+        } else if (context.getMillis() >= nextRetryMillis || waiters.element().sequence() > requestedSequence) {
+            delayRetry();
+            streamWorkingNodes().forEach(node -> {
+                unansweredSinceMillis.putIfAbsent(node, context.getMillis());
+                requestSave(node);
+            });
+        }
+    }
+
+    private void delayRetry() {
+        nextRetryMillis = context.getMillis() + RETRY_INTERVAL_MILLIS;
+    }
+
+    private Stream<RemoteSpoolNode> streamWorkingNodes() {
+        return nodes.getAll().stream().filter(node -> node.isReachable() && !node.isDiskStalled());
+    }
+
+    private void requestSave(RemoteSpoolNode node) {
+        requestedSequence = context.getState().getSequence();
+        detector.publishSequence(node);
+        node.send(new SaveLogPosition(context.getTerm()));
+    }
+
+    /** A node gets the suspicion timeout to connect, as it must after each election. */
+    private boolean canSave(RemoteSpoolNode node) {
+        if (!node.isReachable()) {
+            return !nodes.isAbsentFor(node, context.getSettings().suspicionTimeoutMillis());
+        }
+        long sinceMillis = unansweredSinceMillis.getOrDefault(node, context.getMillis());
+        return !node.isDiskStalled() && context.getMillis() - sinceMillis < SAVE_TIMEOUT_MILLIS;
+    }
+
+    /** Called when the node or its disk may have returned, since earlier requests can be lost. */
+    void restartTimer(RemoteSpoolNode node) {
+        unansweredSinceMillis.remove(node);
+    }
+
+    void onPositionSaved(RemoteSpoolNode node, LogPosition position) {
+        restartTimer(node);
         if (position.logId() == context.getState().getLogId() && position.term() == context.getTerm()) {
+            delayRetry();
             releaseWaiters(position.sequence());
         }
     }

@@ -1,9 +1,13 @@
 package dev.bobbin.coordinator.scheduler.spool;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
+import dev.bobbin.coordinator.scheduler.term.OutageTimer;
 import dev.bobbin.coordinator.state.Task;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.id.TaskId;
 import dev.bobbin.spool.SavedObject;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,11 +20,33 @@ final class ReadFailures {
     /** One worker's failures may be caused by its own network. */
     private static final int MIN_WORKER_COUNT = 2;
 
-    private record Outage(long startMillis, long lastFailureMillis, Set<String> workerIds) {}
+    /** A long task reaches an object only after minutes, so its failures are far apart even in one outage. */
+    private static final int MIN_SEPARATE_FAILURE_COUNT = 3;
+
+    /** A series of failed reads of one object. */
+    private static final class Outage {
+        private final long startMillis;
+        private final Set<String> workerIds = new HashSet<>();
+        private long lastFailureMillis;
+        private int failureCount;
+
+        Outage(long startMillis) {
+            this.startMillis = startMillis;
+        }
+
+        void addFailure(String workerId, long nowMillis) {
+            workerIds.add(workerId);
+            lastFailureMillis = nowMillis;
+            failureCount++;
+        }
+    }
 
     private final LeaderContext context;
     private final SpoolNodes nodes;
+    /** By object, the latest failures of all readers that have no recovery between them. */
     private final Map<AttemptId, Outage> outages = new HashMap<>();
+    /** By object and reading task, all failures. */
+    private final Table<AttemptId, TaskId, Outage> readerOutages = HashBasedTable.create();
 
     /** By object, the timeout through which enough workers have failed to read it or another object on its nodes. */
     private final Map<AttemptId, Long> unreadableMillis = new HashMap<>();
@@ -31,24 +57,29 @@ final class ReadFailures {
     }
 
     /** @param startMillis when the reader last made progress, since a read that hangs fails only after its timeouts */
-    void recordFailure(AttemptId objectId, String workerId, long startMillis) {
-        Outage previous = outages.get(objectId);
-        Outage outage = previous == null
-                        || startMillis - previous.lastFailureMillis()
-                                >= context.getSettings().unavailableTimeoutMillis()
-                ? new Outage(startMillis, context.getMillis(), new HashSet<>())
-                : new Outage(previous.startMillis(), context.getMillis(), previous.workerIds());
-        outage.workerIds().add(workerId);
-        outages.put(objectId, outage);
-        long outageMillis = outage.lastFailureMillis() - outage.startMillis();
-        if (outageMillis >= getTimeoutMillis(objectId)
-                && !isUnreadable(objectId)
-                && outage.workerIds().size()
-                        >= Math.min(
-                                MIN_WORKER_COUNT,
-                                context.getState().getWorkerIds().size())) {
+    void recordFailure(AttemptId objectId, TaskId readerId, String workerId, long startMillis) {
+        Outage outage = outages.get(objectId);
+        if (outage == null || startMillis - outage.lastFailureMillis >= OutageTimer.MIN_RECOVERY_MILLIS) {
+            outage = new Outage(startMillis);
+            outages.put(objectId, outage);
+        }
+        Outage readerOutage = readerOutages.row(objectId).computeIfAbsent(readerId, _ -> new Outage(startMillis));
+        outage.addFailure(workerId, context.getMillis());
+        readerOutage.addFailure(workerId, context.getMillis());
+        if (!isUnreadable(objectId)
+                && (isConclusive(objectId, outage)
+                        || (readerOutage.failureCount >= MIN_SEPARATE_FAILURE_COUNT
+                                && isConclusive(objectId, readerOutage)))) {
             context.getState().findWinner(objectId).ifPresent(this::markUnreadable);
         }
+    }
+
+    private boolean isConclusive(AttemptId objectId, Outage outage) {
+        return outage.lastFailureMillis - outage.startMillis >= getTimeoutMillis(objectId)
+                && outage.workerIds.size()
+                        >= Math.min(
+                                MIN_WORKER_COUNT,
+                                context.getState().getWorkerIds().size());
     }
 
     /** Includes the query's other objects that depend on the same nodes, since finding each by itself would take a timeout. */
@@ -64,6 +95,7 @@ final class ReadFailures {
                     unreadableMillis.merge(other.attemptId(), timeoutMillis, Math::max);
                     // The failures may be from separate short outages, so they justify no second recomputation.
                     outages.remove(other.attemptId());
+                    readerOutages.rowKeySet().remove(other.attemptId());
                 });
     }
 
@@ -87,6 +119,7 @@ final class ReadFailures {
     void removeQuery(QueryId queryId) {
         Predicate<AttemptId> isOfQuery = objectId -> objectId.taskId().queryId().equals(queryId);
         outages.keySet().removeIf(isOfQuery);
+        readerOutages.rowKeySet().removeIf(isOfQuery);
         unreadableMillis.keySet().removeIf(isOfQuery);
     }
 }

@@ -13,6 +13,7 @@ import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.coordinator.state.Task;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.id.TaskId;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolControlMessage.CopyFinished;
@@ -113,7 +114,7 @@ public final class SpoolManager {
                     nodes.recordCorruptReplica(node);
                     node.scheduleEarlyInventory();
                 }
-                case LogPositionSaved saved -> logWitnesses.onPositionSaved(saved.position());
+                case LogPositionSaved saved -> logWitnesses.onPositionSaved(node, saved.position());
                 case Heartbeat _ -> {}
             }
         });
@@ -147,6 +148,7 @@ public final class SpoolManager {
                 node.requestInventory(context);
             }
         }
+        logWitnesses.checkWaiters();
         repairer.scanIfNeeded(repairBudgetBytes);
     }
 
@@ -161,8 +163,8 @@ public final class SpoolManager {
      *
      * @param startMillis when the reader last made progress
      */
-    public boolean recordReadFailure(AttemptId objectId, String workerId, long startMillis) {
-        readFailures.recordFailure(objectId, workerId, startMillis);
+    public boolean recordReadFailure(AttemptId objectId, TaskId readerId, String workerId, long startMillis) {
+        readFailures.recordFailure(objectId, readerId, workerId, startMillis);
         repairer.requestScan();
         return readFailures.isUnreadable(objectId);
     }
@@ -238,6 +240,7 @@ public final class SpoolManager {
             healthMayChange = true;
         }
         if (healthMayChange) {
+            logWitnesses.restartTimer(node);
             refreshHealth();
         }
     }

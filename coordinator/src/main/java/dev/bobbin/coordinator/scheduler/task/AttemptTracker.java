@@ -306,7 +306,10 @@ final class AttemptTracker {
         // A worker that was paused or cut off is no witness against the object.
         boolean recomputes = !attempt.wasWorkerSuspected()
                 && spool.recordReadFailure(
-                        input.attemptId(), attempt.getWorker().getId(), progressMillis);
+                        input.attemptId(),
+                        attempt.getId().taskId(),
+                        attempt.getWorker().getId(),
+                        progressMillis);
         return timer.recordUnexplainedFailure(context.getMillis(), recomputes ? context.getMillis() : progressMillis);
     }
 

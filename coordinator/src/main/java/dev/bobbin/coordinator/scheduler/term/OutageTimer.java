@@ -5,7 +5,7 @@ package dev.bobbin.coordinator.scheduler.term;
  * makes progress long after the last failure shows that the outage had ended, so the next failure starts a new one.
  */
 public final class OutageTimer {
-    private static final long MIN_RECOVERY_MILLIS = 10_000;
+    public static final long MIN_RECOVERY_MILLIS = 10_000;
 
     /** Later unexplained outages count as one, which bounds the retries of work that always fails after some progress. */
     private static final int MAX_OUTAGE_COUNT = 10;
