@@ -284,7 +284,8 @@ public final class ClusterState {
             case ResumptionCompleted completed ->
                 completed.queryIds().forEach(queryId -> findQuery(queryId).ifPresent(Query::completeResumption));
             case TrialStarted(List<QueryId> queryIds) ->
-                queryIds.forEach(queryId -> findQuery(queryId).ifPresent(query -> query.startTrial(epochMillis)));
+                queryIds.forEach(queryId ->
+                        findQuery(queryId).ifPresent(query -> query.startTrial(epochMillis, queryIds.size() == 1)));
             case TrialPassed(List<QueryId> queryIds) ->
                 queryIds.forEach(queryId -> findQuery(queryId).ifPresent(query -> query.clearSuspicion(epochMillis)));
             case Barrier _ -> {}

@@ -74,7 +74,7 @@ public sealed interface LogRecord {
     /** The leader has survived the resumption of these queries. */
     record ResumptionCompleted(List<QueryId> queryIds) implements LogRecord {}
 
-    /** The leader is about to resume these suspects. See {@link Suspicion}. */
+    /** From now on, the end of this term is evidence against these suspects. See {@link Suspicion}. */
     record TrialStarted(List<QueryId> queryIds) implements LogRecord {}
 
     /** The leader has survived the trial of these suspects. */

@@ -402,8 +402,7 @@ public final class Query {
         if (suspicion.isSuspect()) {
             completeResumption();
         }
-        if (resumption.interruptionCount() >= Resumption.MAX_INTERRUPTION_COUNT
-                || suspicion.getFailedTrialCount() >= Suspicion.MAX_FAILED_TRIAL_COUNT) {
+        if (resumption.interruptionCount() >= Resumption.MAX_INTERRUPTION_COUNT || suspicion.isConfirmed()) {
             String message = "%d consecutive leaders stopped while they resumed query %s"
                     .formatted(Math.max(resumption.interruptionCount(), suspicion.getFailedTrialCount()), getId());
             fail(Failure.of(CoordinatorErrorCode.QUERY_CAUSED_FAILOVERS, message), epochMillis, effects);
@@ -415,8 +414,8 @@ public final class Query {
         return stages.size() + sumTotals(StageTotals::completedTaskCount);
     }
 
-    void startTrial(long epochMillis) {
-        suspicion = suspicion.startTrial(epochMillis);
+    void startTrial(long epochMillis, boolean isolated) {
+        suspicion = suspicion.startTrial(epochMillis, isolated);
     }
 
     void clearSuspicion(long epochMillis) {

@@ -219,15 +219,24 @@ class QueryIsolationTest {
     @CsvSource({"2,", "4,", "5, EXCEEDED_LOCAL_MEMORY_LIMIT"})
     void evictedTaskKeepsItsRetryBudget(int evictionCount, String expectedErrorName) {
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
-        for (int index = 0; index < evictionCount; index++) {
-            int attemptCount = index + 1;
-            cluster.events.runUntil("the next attempt", 60_000, () -> cluster.startedAttempts.size() == attemptCount);
-            cluster.events.runFor(1000);
-            SimulatedCluster.StartedAttempt attempt = cluster.startedAttempts.getLast();
-            attempt.worker().evictAttempt(attempt.attemptId());
-        }
+        evictAttempts(client, evictionCount);
+
         cluster.runUntilDone(client);
         assertThat(client.failure == null ? null : client.failure.name()).isEqualTo(expectedErrorName);
+    }
+
+    /** The worker evicts the attempt that allocates fastest, which need not be the one that holds the uncounted memory. */
+    @Test
+    @ExpectedFailure("uncounted-worker-memory-fails-other-query")
+    void taskSurvivesEvictionsThatAnotherQueryCauses() {
+        cluster.submit(QuerySpec.createChain(1, cluster.workers.size(), HOUR_MILLIS));
+        cluster.events.runFor(10_000);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
+        evictAttempts(client, 5);
+
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
     }
 
     @Test
@@ -291,6 +300,18 @@ class QueryIsolationTest {
                         .map(Query::getResumption)
                         .filter(resumption -> resumption.inProgress() || resumption.interruptionCount() == 0)
                         .isPresent();
+    }
+
+    private void evictAttempts(SimulatedClient client, int evictionCount) {
+        int earlierAttemptCount = cluster.startedAttempts.size();
+        for (int index = 0; index < evictionCount; index++) {
+            int attemptCount = earlierAttemptCount + index + 1;
+            cluster.events.runUntil("the next attempt", 60_000, () -> cluster.startedAttempts.size() == attemptCount);
+            cluster.events.runFor(1000);
+            SimulatedCluster.StartedAttempt attempt = cluster.startedAttempts.getLast();
+            assertThat(attempt.attemptId().taskId().queryId()).isEqualTo(client.queryId);
+            attempt.worker().evictAttempt(attempt.attemptId());
+        }
     }
 
     private boolean hasRunningAttempt() {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Failovers with an external cause are not attributed to a query that makes no progress. */
+/** Failovers are attributed only to a query that causes them, and suspend no query for 60 s. */
 class SuspectTrialsTest {
     private static final long SHORT_TERM_MILLIS = 4000;
     private static final int MAX_SHORT_TERM_COUNT = 12;
@@ -28,7 +28,7 @@ class SuspectTrialsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {21_000, 23_000, 25_000, 27_000, 29_000, 32_000, 35_000})
+    @ValueSource(longs = {21_000, 23_000, 25_000, 27_000, 29_000, 32_000, 35_000, 44_000, 46_000, 49_000})
     void suspectSurvivesFailoversAtARegularInterval(long termMillis) {
         for (int index = 0; index < MAX_SHORT_TERM_COUNT && !isSuspect(running); index++) {
             runTerm(SHORT_TERM_MILLIS);
@@ -42,6 +42,40 @@ class SuspectTrialsTest {
         assertThat(running.failure).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {4000, 14_000, 30_000, 50_000})
+    void suspectIsResumedWithinAMinuteOfEachFailoverAndFailsIfItCausesThem(long crashDelayMillis) {
+        for (int index = 0; index < 18 && !running.isDone(); index++) {
+            awaitResumption(running);
+            runTerm(crashDelayMillis);
+        }
+
+        assertThat(running.failure.name()).isEqualTo("QUERY_CAUSED_FAILOVERS");
+    }
+
+    @Test
+    void slowPlanningIsResumedWithinAMinuteOfEachRegularFailover() {
+        cluster.options.minPlanningMillis = 120_000;
+        SimulatedClient planning = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        for (int index = 0; index < 16; index++) {
+            runTerm(70_000 - awaitResumption(planning));
+        }
+
+        assertThat(planning.failure).isNull();
+    }
+
+    @Test
+    void planningThatStopsLeadersFailsAfterALongUnrelatedTerm() {
+        cluster.options.minPlanningMillis = 120_000;
+        SimulatedClient planning = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        for (int index = 0; index < 20 && !planning.isDone(); index++) {
+            awaitResumption(planning);
+            runTerm(index == 7 ? 50_000 : 2000);
+        }
+
+        assertThat(planning.failure.name()).isEqualTo("QUERY_CAUSED_FAILOVERS");
+    }
+
     @Test
     void queryThatAwaitsAdmissionIsNoSuspect() {
         SimulatedClient queued = cluster.submit(QuerySpec.createChain(1, 1, 10));
@@ -50,6 +84,15 @@ class SuspectTrialsTest {
             runTerm(SHORT_TERM_MILLIS);
             assertThat(isSuspect(queued)).isFalse();
         }
+    }
+
+    private long awaitResumption(SimulatedClient client) {
+        return cluster.events.runUntil(
+                "the resumption",
+                50_000,
+                () -> cluster.getLeaderRequests().listQueries().stream()
+                        .anyMatch(status -> status.queryId().equals(client.queryId)
+                                && !String.valueOf(status.waitReason()).contains("resumption")));
     }
 
     private boolean isSuspect(SimulatedClient client) {

@@ -24,6 +24,10 @@ import java.util.function.Consumer;
  * that can fail a query waits until the leader has been stable without it, so that failovers with another cause only delay it.
  */
 public final class QueryResumer {
+    /** Every query is resumed by this age of the term. It leaves 15 s of the promised 60 s to the election. */
+    static final long MAX_SUSPENSION_MILLIS = 45_000;
+
+    private static final long SHORT_SUSPENSION_MILLIS = 25_000;
     /** A resumption is complete once the leader has survived it for this long, and the query awaits no plan. */
     private static final long OBSERVATION_MILLIS = 1000;
 
@@ -36,7 +40,6 @@ public final class QueryResumer {
     private final Consumer<QueryRun> onResumed;
     private final Queue<List<QueryRun>> pendingBatches = new ArrayDeque<>();
     private final Set<QueryRun> resuming = new LinkedHashSet<>();
-    private final SuspectTrials trials;
     private final long termStartMillis;
     private boolean started;
 
@@ -70,34 +73,55 @@ public final class QueryResumer {
             addBatches(highest);
         }
         addBatches(suspectsAtLimit);
-        trials = new SuspectTrials(context, awaitingTrial, this::resumeQueries);
+        if (!pendingBatches.isEmpty()) {
+            context.schedule(selectSuspensionMillis(suspectsAtLimit), this::resumePendingBatches);
+        }
+        new SuspectTrials(context, awaitingTrial, this::resumeQueries).scheduleTrials();
     }
 
     /** Starts the observation unless it has started. Called once the leader has adopted the workers' attempts. */
     public void startObservation() {
         if (!started) {
             started = true;
-            trials.startControlPeriod();
             context.schedule(OBSERVATION_MILLIS, this::resumeNextBatch);
         }
     }
 
     private void addBatches(List<QueryRun> suspectQueries) {
-        pendingBatches.addAll(splitIntoBatches(suspectQueries));
+        pendingBatches.addAll(splitIntoBatches(suspectQueries, BATCH_COUNT));
     }
 
-    static List<List<QueryRun>> splitIntoBatches(List<QueryRun> runs) {
-        return Lists.partition(runs, Math.max(1, Math.ceilDiv(runs.size(), BATCH_COUNT)));
+    static List<List<QueryRun>> splitIntoBatches(List<QueryRun> runs, int maxBatchCount) {
+        return Lists.partition(runs, Math.max(1, Math.ceilDiv(runs.size(), maxBatchCount)));
     }
 
     /** The term must also outlast the previous one, so that failovers at a regular interval never look like the query's doing. */
-    private boolean canResume(List<QueryRun> batch) {
-        long termMillis = context.getMillis() - termStartMillis;
+    private static long getStableTermMillis(List<QueryRun> batch) {
         return batch.stream()
                 .map(QueryRun::getState)
                 .filter(query -> query.getResumption().isAtInterruptionLimit())
-                .allMatch(query -> termMillis
-                        >= Math.max(MIN_STABLE_TERM_MILLIS, query.getSuspicion().longestTermMillis() * 3 / 2));
+                .mapToLong(query ->
+                        Math.max(MIN_STABLE_TERM_MILLIS, query.getSuspicion().getObservationMillis()))
+                .max()
+                .orElse(0);
+    }
+
+    /** If the suspension ends before the term is stable, its length varies. Otherwise the query's own failovers would be regular. */
+    private long selectSuspensionMillis(List<QueryRun> suspectsAtLimit) {
+        return getStableTermMillis(suspectsAtLimit) > MAX_SUSPENSION_MILLIS
+                        && context.getRandom().nextBoolean()
+                ? SHORT_SUSPENSION_MILLIS
+                : MAX_SUSPENSION_MILLIS;
+    }
+
+    private boolean canResume(List<QueryRun> batch) {
+        return context.getMillis() - termStartMillis >= getStableTermMillis(batch);
+    }
+
+    /** The batches stay pending, since a failover counts against them only once the term is stable. */
+    private void resumePendingBatches() {
+        pendingBatches.forEach(resuming::addAll);
+        pendingBatches.forEach(this::resumeQueries);
     }
 
     private void resumeNextBatch() {
@@ -123,8 +147,9 @@ public final class QueryResumer {
 
     private void resumeQueries(List<QueryRun> batch) {
         for (QueryRun run : batch) {
+            boolean suspended = run.isWaitingFor(QueryRun.WaitCause.RESUMPTION);
             run.stopWaiting(QueryRun.WaitCause.RESUMPTION);
-            if (!run.hasEnded()) {
+            if (suspended && !run.hasEnded()) {
                 onResumed.accept(run);
             }
         }
