@@ -9,6 +9,6 @@
 - **Fix:** After a failed recomputation, reads must fail for another 60 s. An attempt whose worker was suspected gives no evidence.
 - **Failed attempts:** Rejected without a run: clearing the evidence when a reader commits, since that reader may not have needed the object.
 - **Cost:** A query whose output is really lost, and cannot be recomputed, fails 60 s later. An outage of over 75 s still fails such a query,
-  as one of the nodes does. Workers do not report successful reads, so two failures within 2 minutes can still start a needless recomputation.
+  as one of the nodes does.
 - **Test:** `SpoolOutageTest.outputThatCannotBeRecomputedIsKeptWhileWorkersCannotReachItsNodes` and
   `failedReadsOfAWorkerThatWasCutOffStartNoRecomputation`.

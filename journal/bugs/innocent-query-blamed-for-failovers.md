@@ -5,5 +5,5 @@
 - **Cause:** A queued query makes no progress, so it became a suspect. Each trial started at the same time in its term, so a regular fault could hit all eight.
 - **Fix:** A query is no suspect before its admission. Every second control period outlasts the previous leader's first trial.
 - **Failed attempts:** None.
-- **Cost:** After a failed trial, suspects can wait for seven times the longest short term, up to 7 minutes.
+- **Cost:** After a failed trial, suspects could wait for up to 7 minutes, until [the trials were changed](suspect-suspended-for-minutes.md).
 - **Test:** `SuspectTrialsTest`.

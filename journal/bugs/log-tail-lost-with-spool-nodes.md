@@ -10,8 +10,8 @@
   a race: before a new leader's first entry was committed, it took the predecessor's trial for a resumption, and stopped a leader that had
   not resumed the query. That rightly clears all suspects. It failed 37 of 60 runs with seeds 1 to 30, and none once it waited for the
   entry. Its limits, delays, seed and assertions are unchanged.
-- **Cost:** Each query waits for one sync on a spool node, and a write or a result of several pages for a second. The wait ends after 1 s,
-  so that a hanging spool does not stop the cluster; entries of such a time have no witness.
+- **Cost:** Each query waits for one sync on a spool node, and a write or a result of several pages for a second. Entries have no witness
+  while [no spool node works](log-loss-without-working-spool.md).
 - **Test:** The three tests of `LogLossTest` that end in `AfterACrashOfTheSpoolNodes`. The new messages shift the simulation's random
   numbers. In `RetryTest.tasksOfAKilledWorkerStartAtOnceOnAFullCluster`, the client's random search for the leader then took 282 ms instead
   of 3, of a limit of 500 ms. That test now allows 490 ms from the registration's commit.
