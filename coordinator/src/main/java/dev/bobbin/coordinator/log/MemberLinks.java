@@ -16,10 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.apache.ratis.protocol.RaftPeerId;
 
 /** The connections to the other coordinators. */
@@ -71,10 +71,8 @@ final class MemberLinks implements AutoCloseable {
                 (peerId, client) -> client.findConnection().ifPresent(connection -> requestTime(peerId, connection)));
     }
 
-    OptionalLong findLatestPeerEpochMillis() {
-        return clockOffsetsMillis.values().stream()
-                .mapToLong(offsetMillis -> offsetMillis + getMonotonicMillis())
-                .max();
+    LongStream getPeerEpochMillis() {
+        return clockOffsetsMillis.values().stream().mapToLong(offsetMillis -> offsetMillis + getMonotonicMillis());
     }
 
     List<RaftPeerId> getConnectedPeerIds() {

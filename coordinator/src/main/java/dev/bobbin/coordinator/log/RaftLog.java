@@ -30,6 +30,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
@@ -65,6 +66,8 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     private final LogListener listener;
     private final MemberLinks links;
+    private final LongSupplier epochMillis;
+    private final ClockSkewMonitor skewMonitor;
     private final LogIdentity identity;
     private final StartupProof proof;
     private final RaftMessage.Description description;
@@ -97,6 +100,11 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     /** The member participates in Raft once {@link #getService} is listening and {@link #start} has been called. */
     public RaftLog(Configuration configuration, RpcTransport transport, LogListener listener) throws IOException {
+        this(configuration, transport, listener, System::currentTimeMillis);
+    }
+
+    RaftLog(Configuration configuration, RpcTransport transport, LogListener listener, LongSupplier epochMillis)
+            throws IOException {
         Members members = Members.from(configuration);
         LogDirectory directory = LogDirectory.from(configuration);
         String clusterId = configuration.get(NodeConfig.CLUSTER);
@@ -114,6 +122,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
                 members.selfIndex());
         Files.createDirectories(directory.getRaftDirectory());
         this.links = new MemberLinks(members, transport);
+        this.epochMillis = epochMillis;
+        this.skewMonitor = new ClockSkewMonitor(
+                epochMillis, () -> links.getPeerEpochMillis().summaryStatistics());
         this.proof = new StartupProof(links, members, directory, identity);
         this.earlyElection = new EarlyElection(links, members);
 
@@ -235,7 +246,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
     @Override
     public OptionalLong findLatestPeerEpochMillis() {
-        return links.findLatestPeerEpochMillis();
+        return links.getPeerEpochMillis().max();
     }
 
     @Override
@@ -295,6 +306,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
         long term = info.getCurrentTerm();
         boolean leading = info.isLeaderReady() && info.getCurrentTerm() == term;
+        if (leading && skewMonitor.pollHandover(term) && handOverToEqualPeer()) {
+            leading = false;
+        }
         long newLeadingTerm = leading && term > abandonedTerm ? term : NO_TERM;
         if (newLeadingTerm != leadingTerm) {
             abandonedTerm = Math.max(abandonedTerm, leadingTerm);
@@ -309,6 +323,15 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         if (leading && term <= abandonedTerm && !transfer.handOver(_ -> true, TRANSFER_TIMEOUT)) {
             transfer.stepDown(TRANSFER_TIMEOUT);
         }
+    }
+
+    /** A peer with much worse connectivity would hand the leadership back. */
+    private boolean handOverToEqualPeer() {
+        Optional<Connectivity> own = listener.getConnectivity()
+                .handle((connectivity, _) -> Optional.ofNullable(connectivity))
+                .completeOnTimeout(Optional.empty(), TRANSFER_TIMEOUT.toMillis(), MILLISECONDS)
+                .join();
+        return transfer.handOver(peer -> own.isEmpty() || !own.get().isMuchBetterThan(peer), TRANSFER_TIMEOUT);
     }
 
     /** Calls the division itself, since the server would pass the request to another thread and wait for that. */
@@ -333,7 +356,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
             incoming.reply(
                     switch (incoming.message()) {
                         case RaftMessage.Describe _ -> description;
-                        case RaftMessage.GetTime _ -> new RaftMessage.Time(System.currentTimeMillis());
+                        case RaftMessage.GetTime _ -> new RaftMessage.Time(epochMillis.getAsLong());
                         case RaftMessage.GetCandidacy _ ->
                             new RaftMessage.Candidacy(
                                     proof.isProven(),

@@ -38,6 +38,7 @@ final class LogCluster implements AutoCloseable {
         final RpcTransport transport;
         final RaftLog log;
         volatile long leadingTerm = -1;
+        volatile long clockOffsetMillis;
         volatile int installedSnapshotCount;
         volatile Runnable beforeApply = () -> {};
         /** Completes when the scheduler thread answers. */
@@ -49,7 +50,7 @@ final class LogCluster implements AutoCloseable {
             this.index = index;
             Configuration configuration = createConfiguration(index);
             transport = new RpcTransport(configuration, "member" + index, 1);
-            log = new RaftLog(configuration, transport, this);
+            log = new RaftLog(configuration, transport, this, () -> System.currentTimeMillis() + clockOffsetMillis);
             transport.listen(ports.get(index), List.of(log.getService()));
         }
 

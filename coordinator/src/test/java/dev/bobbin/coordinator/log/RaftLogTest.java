@@ -133,6 +133,17 @@ class RaftLogTest {
         assertThat(cluster.commitName("second").getNames()).containsOnly("first", "second");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-120_000, 7_200_000})
+    void leaderWithAWrongClockHandsOver(long offsetMillis) {
+        Member leader = cluster.commitName("second");
+
+        leader.clockOffsetMillis = offsetMillis;
+        waitUntil("the handover", () -> leader.leadingTerm < 0);
+
+        assertThat(cluster.commitName("third").index).isNotEqualTo(leader.index);
+    }
+
     @Test
     void allMembersRestartFromSnapshotsAndLogs() throws IOException {
         commitManyNames();
