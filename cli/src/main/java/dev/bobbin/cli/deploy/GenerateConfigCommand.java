@@ -6,6 +6,7 @@ import dev.bobbin.cli.node.Role;
 import dev.bobbin.cli.support.CommandException;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
+import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.worker.WorkerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,6 +66,11 @@ public final class GenerateConfigCommand implements Callable<Integer> {
                             .anyMatch(other ->
                                     other.role() == Role.SPOOL && other.host().equals(node.host()))) {
                 properties.put(WorkerConfig.MEMORY_FRACTION.name(), MEMORY_FRACTION_BESIDE_SPOOL_NODE);
+            }
+            if (node.role() == Role.GATEWAY
+                    && topology.nodes().stream()
+                            .anyMatch(other -> other.role() == Role.GATEWAY && !other.equals(node))) {
+                properties.put(GatewayConfig.STORE_SHARED.name(), "true");
             }
             Path hostDirectory = Files.createDirectories(outputDirectory.resolve(node.host()));
             ConfigurationFiles.write(hostDirectory.resolve(node.role() + ".properties"), Configuration.of(properties));

@@ -48,6 +48,10 @@ public final class GatewayConfig {
             "gateway.store.url",
             null,
             "JDBC URL of the PostgreSQL database that gateways share. By default SQLite in node.data-directory.");
+    public static final ConfigKey<Boolean> STORE_SHARED = ConfigKey.ofBoolean(
+            "gateway.store.shared",
+            "false",
+            "Whether the deployment has other gateways, so that gateway.store.url is required.");
     public static final ConfigKey<String> STORE_USER =
             ConfigKey.ofString("gateway.store.user", "bobbin", "User of the store.");
     public static final ConfigKey<String> STORE_PASSWORD =
@@ -87,6 +91,7 @@ public final class GatewayConfig {
             QUEUE_TIMEOUT,
             HISTORY_RETENTION,
             STORE_URL,
+            STORE_SHARED,
             STORE_USER,
             STORE_PASSWORD,
             TLS_KEY_STORE,

@@ -101,6 +101,10 @@ public final class Database implements AutoCloseable {
         Path dataDirectory = configuration.get(NodeConfig.DATA_DIRECTORY);
         String url = configuration.find(GatewayConfig.STORE_URL).orElse(null);
         boolean shared = url != null;
+        if (!shared && configuration.get(GatewayConfig.STORE_SHARED)) {
+            throw new ConfigurationException("%s is true, so set %s to the PostgreSQL database of all gateways"
+                    .formatted(GatewayConfig.STORE_SHARED.name(), GatewayConfig.STORE_URL.name()));
+        }
         if (url == null) {
             url = EmbeddedStore.prepare(dataDirectory, configuration);
         } else if (isEmbedded(url)) {
