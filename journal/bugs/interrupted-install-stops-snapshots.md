@@ -7,4 +7,5 @@
   starts, or after 30 s.
 - **Failed attempts:** Resuming at the next applied entry was rejected in design: it races with the last chunk, after which Ratis asserts the pause.
 - **Cost:** None.
-- **Test:** `LogFaultTest.followerTakesSnapshotsAfterAnInterruptedInstallation`.
+- **Test:** `LogFaultTest.followerTakesSnapshotsAfterAnInterruptedInstallation`, `nextInstallationDeletesThePartialSnapshot` and
+  `leaderWithAStalledSchedulerIsReplacedAndItsPartialSnapshotIsDeleted`.

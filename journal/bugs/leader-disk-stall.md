@@ -10,3 +10,4 @@
   tell a local stall from a shared one.
 - **Cost:** One thread. Queries wait about 16 s. Nothing reports the stalled disk of a standby.
 - **Test:** `LogFaultTest.stalledLeaderIsReplacedAndRejoins`. It replaces a simulation test, whose log has no Ratis.
+  `leaderWithAStalledSchedulerIsReplacedAndItsPartialSnapshotIsDeleted` stalls the scheduler.

@@ -7,6 +7,8 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Streams;
 import dev.bobbin.coordinator.TestSupport;
 import dev.bobbin.coordinator.log.LogCluster.Member;
 import dev.bobbin.coordinator.log.RaftMessage.MemberState;
@@ -16,6 +18,7 @@ import dev.bobbin.core.thread.Polling;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -45,6 +48,8 @@ import org.slf4j.LoggerFactory;
 
 /** Elections and snapshots with stalled members, broken links and interrupted installations. */
 class LogFaultTest {
+    private static final Duration ELECTION_WINDOW = Duration.ofSeconds(3);
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final int SNAPSHOT_INTERVAL = 20;
 
@@ -54,6 +59,7 @@ class LogFaultTest {
     private LogCluster cluster;
     private Member leader;
     private int followerIndex;
+    private int installationCount;
 
     @BeforeEach
     void startCluster() throws IOException {
@@ -83,6 +89,32 @@ class LogFaultTest {
         } finally {
             stall.complete(true);
         }
+        commitEverywhere("after");
+        assertThat(cluster.fatalErrors).isEmpty();
+    }
+
+    /** One scenario, so that the timeouts of the scheduler (40 s) and of a snapshot chunk (30 s) elapse together. */
+    @Test
+    void leaderWithAStalledSchedulerIsReplacedAndItsPartialSnapshotIsDeleted() throws IOException {
+        cluster.stop(0, 1, 2);
+        cluster.setProperty("coordinator.election-timeout", "3s");
+        cluster.start(0, 1, 2);
+        leader = commitEverywhere("second");
+        followerIndex = (leader.index + 1) % LogCluster.MEMBER_COUNT;
+        assertThat(sendFirstSnapshotChunk()).isTrue();
+        assertThat(listPartialSnapshots()).hasSize(1);
+
+        leader.schedulerResponse = new CompletableFuture<>();
+        Stopwatch stallTime = Stopwatch.createStarted();
+        Polling.requireWithin(
+                FAILOVER_TIMEOUT,
+                "another member leads",
+                () -> leader.leadingTerm < 0 && cluster.findLeader().isPresent());
+        assertThat(stallTime.elapsed()).isGreaterThan(Duration.ofSeconds(40));
+        assertThat(cluster.commitName("during").index).isNotEqualTo(leader.index);
+        assertThat(listPartialSnapshots()).isEmpty();
+
+        leader.schedulerResponse.complete(true);
         commitEverywhere("after");
         assertThat(cluster.fatalErrors).isEmpty();
     }
@@ -156,7 +188,7 @@ class LogFaultTest {
                         () -> cluster.getMember(index).log.findProblem().isEmpty());
             }
         }
-        assertThat(Polling.waitUntil(REQUEST_TIMEOUT, () -> {
+        assertThat(Polling.waitUntil(ELECTION_WINDOW, () -> {
                     getLogDirectory(1).requestRecovery();
                     getLogDirectory(2).requestRecovery();
                     return cluster.findLeader().isPresent();
@@ -204,6 +236,24 @@ class LogFaultTest {
         }
     }
 
+    @Test
+    void nextInstallationDeletesThePartialSnapshot() {
+        TestSupport.waitUntil("the follower accepts a chunk", this::sendFirstSnapshotChunk);
+        List<File> firstFiles = listPartialSnapshots();
+        assertThat(firstFiles).hasSize(1);
+
+        TestSupport.waitUntil("the follower accepts another first chunk", this::sendFirstSnapshotChunk);
+        assertThat(listPartialSnapshots()).hasSize(1).doesNotContainAnyElementsOf(firstFiles);
+    }
+
+    private List<File> listPartialSnapshots() {
+        // Unlike Files.walk, this tolerates files that a running member deletes.
+        return Streams.stream(com.google.common.io.Files.fileTraverser()
+                        .breadthFirst(cluster.getDirectory(followerIndex).toFile()))
+                .filter(file -> file.getName().equals("partial"))
+                .toList();
+    }
+
     /** Sends what a leader sends before it stops during an installation, and returns whether the follower took it. */
     private boolean sendFirstSnapshotChunk() {
         Member sender = commitEverywhere("before" + System.nanoTime());
@@ -219,7 +269,7 @@ class LogFaultTest {
                                 RaftGroupIdProto.newBuilder().setId(getGroupId().toByteString())))
                 .setLeaderTerm(sender.leadingTerm)
                 .setSnapshotChunk(SnapshotChunkProto.newBuilder()
-                        .setRequestId("interrupted")
+                        .setRequestId("interrupted" + installationCount++)
                         .setTermIndex(
                                 TermIndex.valueOf(sender.leadingTerm, 1000).toProto())
                         .addFileChunks(FileChunkProto.newBuilder()
