@@ -27,6 +27,24 @@ class CommitPriorityTest {
     }
 
     @Test
+    void conflictsBeforeAFailoverCount() {
+        SimulatedClient merge = cluster.submit(MERGE);
+        for (int conflictCount = 0; conflictCount < 3; conflictCount++) {
+            insertUntilEnded(merge);
+            assertThat(merge.failure.name()).isEqualTo("TRANSACTION_CONFLICT");
+            if (conflictCount == 1) {
+                cluster.log.getLeader().crash(true);
+                cluster.events.runFor(10_000);
+            }
+            merge = submitAgain(merge);
+        }
+
+        insertUntilEnded(merge);
+
+        assertThat(merge.failure).isNull();
+    }
+
+    @Test
     void cancelOfTheRepeatedStatementReleasesTheOtherCommits() {
         SimulatedClient merge = submitAfterThreeConflicts(MERGE);
         SimulatedClient insert = cluster.submit(INSERT);

@@ -87,7 +87,8 @@ public final class ChangeCommitter {
         this.catalogs = catalogs;
         this.gate = gate;
         this.witnesses = witnesses;
-        priorities = new CommitPriorities(getMaxPriorityMillis());
+        priorities =
+                new CommitPriorities(getMaxPriorityMillis(), context.getState().getQueries());
     }
 
     public void onQueryChanged(Query query) {

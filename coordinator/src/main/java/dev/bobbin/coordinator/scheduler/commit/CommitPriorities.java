@@ -6,15 +6,17 @@ import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
  * Keeps a statement from losing every conflict to faster writers. When its client submits it again after several conflicts, the other
- * commits to its table wait for it, for a limited time. The catalog still checks every commit, so a new leader can start without this state.
+ * commits to its table wait for it, for a limited time. The catalog still checks every commit, so this state affects only their order.
  */
 final class CommitPriorities {
     private static final int MIN_CONFLICT_COUNT = 3;
@@ -42,8 +44,12 @@ final class CommitPriorities {
     private final Set<QueryId> runningQueryIds = new HashSet<>();
     private final Map<String, Priority> prioritiesByTarget = new HashMap<>();
 
-    CommitPriorities(long maxPriorityMillis) {
+    /** @param inheritedQueries those of earlier leaders, in the order of their registration. Their conflicts still count. */
+    CommitPriorities(long maxPriorityMillis, Collection<Query> inheritedQueries) {
         this.maxPriorityMillis = maxPriorityMillis;
+        inheritedQueries.stream()
+                .filter(Query::hasEnded)
+                .forEach(query -> recordOutcome(query, Objects.requireNonNull(query.getOutcome())));
     }
 
     void onQueryChanged(Query query, long nowMillis) {
