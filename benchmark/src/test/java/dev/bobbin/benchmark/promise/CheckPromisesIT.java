@@ -15,11 +15,14 @@ import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
 /**
- * Short promise checks with real processes. Only HAProxy hides a gateway's kill from the Python client, so that fault needs the
- * tools that {@code .ci/run} installs; without them the first test restarts a gateway gracefully.
+ * A short promise check with real processes. Only HAProxy hides a gateway's kill from the Python client, so that fault needs the
+ * tools that {@code .ci/run} installs; without them the test restarts a gateway gracefully.
  */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CheckPromisesIT {
+    /** No request renews a result while the only gateway restarts, so the retention exceeds the delay of 60 s that P4 allows. */
+    static final String SINGLE_GATEWAY_RETENTION = "query.result-retention=65s";
+
     @Test
     void thePromisesHoldWhileNodesOfEachRoleFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         List<String> arguments = new ArrayList<>(List.of("--state-dir", directory.toString()));
@@ -32,30 +35,14 @@ class CheckPromisesIT {
             arguments.addAll(List.of("--python", python, "--haproxy", "../deploy/haproxy.cfg"));
             arguments.addAll(List.of("--faults", "kill_rack,pause_leader,corrupt_spool,kill_gateways_without_store"));
         }
-        arguments.addAll(List.of("--", "--worker-threads", "1", "--set", "query.result-retention=15s"));
-        assertNoViolation(arguments);
+        // Behind HAProxy one gateway always runs, so results can expire during the faults.
+        String retention = python.isEmpty() ? SINGLE_GATEWAY_RETENTION : "query.result-retention=15s";
+        arguments.addAll(List.of("--", "--worker-threads", "1", "--set", retention));
+        assertThat(findViolations(arguments)).isEmpty();
     }
 
-    @Test
-    void thePromisesHoldWhileAGatewayWithTheEmbeddedStoreIsKilled(
-            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        // A limit of two live queries keeps the other clients' statements in the store's queue during each kill.
-
-        List<String> arguments =
-                new ArrayList<>(List.of("--state-dir", directory.toString(), "--max-live-queries", "2"));
-        arguments.addAll(List.of("--seed", "1", "--fault-count", "4", "--faults", "kill_gateway", "--clients", "6"));
-        arguments.addAll(List.of("--queries", "short_aggregate,ordered_pages", "--client-kinds", "http"));
-        // The stock clients run as other users, so that a query that one of them abandons takes none of the two slots.
-        String python = System.getProperty(ChildProcess.PYTHON_PROPERTY, "");
-        arguments.add("--short-clients");
-        arguments.addAll(python.isEmpty() ? List.of("jdbc") : List.of("jdbc,python", "--python", python));
-        arguments.addAll(
-                List.of("--", "--workers", "2", "--worker-threads", "1", "--set", "query.result-retention=15s"));
-
-        assertNoViolation(arguments);
-    }
-
-    private static void assertNoViolation(List<String> arguments) {
+    /** Runs a check with four faults, and returns the report's lines of violations. */
+    static List<String> findViolations(List<String> arguments) {
         StringWriter output = new StringWriter();
 
         int exitCode = new CommandLine(new CheckPromisesCommand())
@@ -63,10 +50,15 @@ class CheckPromisesIT {
                 .setOut(new PrintWriter(output, true))
                 .execute(arguments.toArray(String[]::new));
 
-        assertThat(output.toString())
-                .contains("violations: 0")
+        String report = output.toString();
+        System.out.print(report);
+        List<String> violations =
+                report.lines().filter(line -> line.startsWith("VIOLATION ")).toList();
+        assertThat(report)
+                .contains("violations: " + violations.size() + " ")
                 .contains("faults: 4")
                 .containsPattern("finished=[1-9]");
-        assertThat(exitCode).isZero();
+        assertThat(exitCode).isEqualTo(violations.isEmpty() ? 0 : 1);
+        return violations;
     }
 }

@@ -25,9 +25,15 @@ public record Observation(
         @Nullable QueryError error,
         List<PageFetch> pageFetches,
         @Nullable AttemptAudit attempts) {
-    /** @param name the server's error name, or {@link #UNNAMED} for a failure of the transport or the protocol */
+    /** @param name the server's error name, or one of these constants for a failure of the transport or the protocol */
     public record QueryError(String name, String message) {
         public static final String UNNAMED = "(unnamed)";
+
+        /** A stock client's connection was closed in the body of a response. */
+        public static final String TRUNCATED = "(truncated)";
+
+        /** A stock client's established connection was closed before a response had begun. */
+        public static final String UNANSWERED = "(unanswered)";
     }
 
     /** A response with rows, or a response to a repeated request for those rows. */

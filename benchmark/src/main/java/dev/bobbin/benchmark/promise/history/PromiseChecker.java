@@ -4,20 +4,21 @@ import dev.bobbin.benchmark.promise.history.Observation.PageFetch;
 import dev.bobbin.benchmark.promise.history.Observation.QueryError;
 import dev.bobbin.benchmark.promise.history.Violation.Promise;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /** Compares a history with the promises. It is a pure function of the history. */
 public final class PromiseChecker {
+    /** A writer submits a statement at most this often, and it is a violation if each submission conflicts. */
+    public static final int MAX_SUBMISSION_COUNT = 10;
+
     private static final long MAX_STALL_MILLIS = 60_000;
     private static final int MAX_FAILED_ATTEMPT_COUNT = 5;
     private static final int FATAL_LOSS_COUNT = 3;
-    /** How the JDBC driver and the Python client report a connection that was closed before the end of its response. */
-    private static final Pattern TRUNCATED_RESPONSE = Pattern.compile(
-            "unexpected end of stream|EOFException|Connection reset|Broken pipe|Connection broken|Connection aborted");
+    private static final int PYTHON_REQUEST_ATTEMPT_COUNT = 3;
 
     /**
      * What the operator's own faults or settings allow, beyond the faults in the history.
@@ -48,6 +49,7 @@ public final class PromiseChecker {
             checker.checkStall(observation);
             checker.checkCancel(observation);
         }
+        checker.checkStarvation();
         checker.checkCoverage();
         history.recoveryProblems().forEach(problem -> checker.violations.add(new Violation(Promise.RECOVERY, problem)));
         history.tableAudits().forEach(audit -> checker.violations.addAll(audit.findViolations()));
@@ -79,7 +81,11 @@ public final class PromiseChecker {
             checkRetryBudget(observation, error);
         }
         if (!isErrorAllowed(observation, error.name())) {
-            reportViolation(Promise.P4, observation, "received " + error);
+            boolean lostSubmission = observation.client() == ClientKind.JDBC
+                    && observation.queryIds().isEmpty()
+                    && error.name().equals(QueryError.UNANSWERED)
+                    && endsInUnproxiedGatewayKill(observation);
+            reportViolation(lostSubmission ? Promise.SUBMISSION : Promise.P4, observation, "received " + error);
         } else if (observation.answer().rowCount() > 0) {
             reportViolation(
                     Promise.P5, observation, "received " + observation.answer().rowCount() + " rows before " + error);
@@ -165,6 +171,29 @@ public final class PromiseChecker {
         }
     }
 
+    /** Counts the conflicts of each statement's consecutive submissions. Several writers can submit the same text at once. */
+    private void checkStarvation() {
+        Map<ClientQuery, List<Observation>> conflictsByQuery = new HashMap<>();
+        List<Observation> writes = history.observations().stream()
+                .filter(observation -> observation.query().canConflict())
+                .sorted(Comparator.comparingLong(
+                        observation -> observation.interval().endMillis()))
+                .toList();
+        for (Observation write : writes) {
+            List<Observation> conflicts = conflictsByQuery.computeIfAbsent(write.query(), _ -> new ArrayList<>());
+            if (!write.hasConflict()) {
+                conflicts.clear();
+            } else if (conflicts.isEmpty()
+                    || conflicts.getLast().interval().endMillis()
+                            <= write.interval().startMillis()) {
+                conflicts.add(write);
+                if (conflicts.size() == MAX_SUBMISSION_COUNT) {
+                    reportViolation(Promise.P4, write, "had " + MAX_SUBMISSION_COUNT + " consecutive conflicts");
+                }
+            }
+        }
+    }
+
     private void checkCoverage() {
         boolean covered = history.observations().stream()
                 .anyMatch(observation -> history.faults().isEmpty()
@@ -200,14 +229,27 @@ public final class PromiseChecker {
                                 && (query.isOptimize() ? other.canConflict() : other.changesTable()));
     }
 
+    /** The limits of P3: a kill in the middle of a response, or one kill for each attempt of a Python request. */
     private boolean isTruncatedByGatewayKill(Observation observation, QueryError error) {
-        return allowances.truncatedResponses()
+        boolean exhaustedPythonAttempts = observation.client() == ClientKind.PYTHON
+                && error.name().equals(QueryError.UNANSWERED)
+                && listGatewayKills(observation).size() >= PYTHON_REQUEST_ATTEMPT_COUNT;
+        return (error.name().equals(QueryError.TRUNCATED) || exhaustedPythonAttempts)
                 && observation.client() != ClientKind.HTTP
-                && error.name().equals(QueryError.UNNAMED)
-                && TRUNCATED_RESPONSE.matcher(error.message()).find()
-                && history.faults().stream()
-                        .anyMatch(fault ->
-                                fault.kind().killsGateway() && fault.interval().overlaps(observation.interval()));
+                && endsInUnproxiedGatewayKill(observation);
+    }
+
+    private boolean endsInUnproxiedGatewayKill(Observation observation) {
+        return allowances.truncatedResponses()
+                && listGatewayKills(observation).stream()
+                        .anyMatch(kill ->
+                                kill.interval().contains(observation.interval().endMillis()));
+    }
+
+    private List<Fault> listGatewayKills(Observation observation) {
+        return history.faults().stream()
+                .filter(fault -> fault.kind().killsGateway() && fault.interval().overlaps(observation.interval()))
+                .toList();
     }
 
     private void reportViolation(Promise promise, Observation observation, String problem) {

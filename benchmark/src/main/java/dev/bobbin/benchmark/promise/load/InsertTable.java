@@ -4,6 +4,7 @@ import dev.bobbin.benchmark.promise.history.Answer;
 import dev.bobbin.benchmark.promise.history.ClientKind;
 import dev.bobbin.benchmark.promise.history.ClientQuery;
 import dev.bobbin.benchmark.promise.history.Observation;
+import dev.bobbin.benchmark.promise.history.PromiseChecker;
 import dev.bobbin.benchmark.promise.history.ReferenceAnswer;
 import dev.bobbin.benchmark.promise.history.TableAudit;
 import dev.bobbin.benchmark.promise.history.TableAudit.Content;
@@ -31,7 +32,6 @@ public final class InsertTable {
     private static final String OPTIMIZE_NAME = "optimize";
     private static final String SCHEMA = "iceberg.promise_check";
     private static final long ROW_COUNT = 15_000;
-    private static final int MAX_SUBMISSION_COUNT = 10;
     private static final Content EXPECTED = new Content(ROW_COUNT, ROW_COUNT, ROW_COUNT * (ROW_COUNT + 1) / 2);
 
     private final Clients clients;
@@ -104,7 +104,7 @@ public final class InsertTable {
         List<Observation> observations = new ArrayList<>();
         do {
             observations.add(clients.observeQuery(kind, query, behavior));
-        } while (observations.getLast().hasConflict() && observations.size() < MAX_SUBMISSION_COUNT);
+        } while (observations.getLast().hasConflict() && observations.size() < PromiseChecker.MAX_SUBMISSION_COUNT);
         return observations;
     }
 

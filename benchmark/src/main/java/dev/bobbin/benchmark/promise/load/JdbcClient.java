@@ -8,6 +8,8 @@ import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.StandardErrorCode;
 import io.trino.jdbc.TrinoConnection;
 import io.trino.jdbc.TrinoStatement;
+import java.io.EOFException;
+import java.net.SocketException;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -50,8 +52,7 @@ record JdbcClient(URI server) {
         } catch (SQLException e) {
             String name = findErrorName(e);
             recorder.recordError(
-                    name,
-                    name.equals(QueryError.UNNAMED) ? e + "; cause: " + Throwables.getRootCause(e) : e.getMessage());
+                    name, e.getErrorCode() == 0 ? e + "; cause: " + Throwables.getRootCause(e) : e.getMessage());
         }
     }
 
@@ -62,6 +63,24 @@ record JdbcClient(URI server) {
                 .filter(code -> code.getNumber() == exception.getErrorCode())
                 .map(ErrorCode::name)
                 .findFirst()
-                .orElse(exception.getErrorCode() == 0 ? QueryError.UNNAMED : "ERROR_" + exception.getErrorCode());
+                .orElse(
+                        exception.getErrorCode() == 0
+                                ? classifyTransportError(exception)
+                                : "ERROR_" + exception.getErrorCode());
+    }
+
+    /** The driver has the same messages for a failure before and in a response, so only the stack trace distinguishes them. */
+    private static String classifyTransportError(SQLException exception) {
+        Throwable cause = Throwables.getRootCause(exception);
+        if (cause instanceof SocketException || cause instanceof EOFException) {
+            String stackTrace = Throwables.getStackTraceAsString(cause);
+            if (stackTrace.contains("ResponseBodySource.read(")) {
+                return QueryError.TRUNCATED;
+            }
+            if (stackTrace.contains("CallServerInterceptor.intercept(")) {
+                return QueryError.UNANSWERED;
+            }
+        }
+        return QueryError.UNNAMED;
     }
 }

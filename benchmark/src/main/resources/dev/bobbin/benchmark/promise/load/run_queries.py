@@ -46,6 +46,13 @@ def report_progress() -> None:
         time.sleep(STATUS_INTERVAL_SECONDS)
 
 
+def classify_transport_error(error: Exception) -> str:
+    """Returns one of the constants of Observation.QueryError."""
+    if "Connection broken" in str(error):
+        return "(truncated)"
+    return "(unanswered)" if "Connection aborted" in str(error) else "(unnamed)"
+
+
 def run_query(request: dict) -> None:
     request_id = request["id"]
     with trino.dbapi.connect(
@@ -60,7 +67,7 @@ def run_query(request: dict) -> None:
         except trino.exceptions.TrinoQueryError as error:
             print_event(request_id, error_name=error.error_name, message=error.message)
         except Exception as error:
-            print_event(request_id, error_name="(unnamed)", message=repr(error))
+            print_event(request_id, error_name=classify_transport_error(error), message=repr(error))
         del cursors[request_id]
         print_status(request_id, cursor)
     print_event(request_id, ended=True)

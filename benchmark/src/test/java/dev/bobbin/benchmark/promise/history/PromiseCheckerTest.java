@@ -155,7 +155,8 @@ class PromiseCheckerTest {
 
     @Test
     void aGatewayKillWithoutAProxyAllowsOnlyATruncatedResponseOfAStockClient() {
-        error = new QueryError(QueryError.UNNAMED, "unexpected end of stream");
+        error = new QueryError(QueryError.TRUNCATED, "Connection reset");
+        lifetime = new Interval(0, 20);
         assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
         client = ClientKind.JDBC;
         assertThat(findViolations(FaultKind.KILL_GATEWAY)).isEmpty();
@@ -165,6 +166,57 @@ class PromiseCheckerTest {
         hasProxy = false;
         error = new QueryError(QueryError.UNNAMED, "Connection refused");
         assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
+    }
+
+    @Test
+    void rejectsAResponseThatIsTruncatedAfterTheGatewayHasRestarted() {
+        client = ClientKind.PYTHON;
+        failWith(QueryError.TRUNCATED);
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
+    }
+
+    @Test
+    void rejectsAnUnansweredRequestUnlessThreeKillsExhaustThePythonClient() {
+        FaultKind kill = FaultKind.KILL_GATEWAY;
+        failWith(QueryError.UNANSWERED);
+        lifetime = new Interval(0, 20);
+        client = ClientKind.PYTHON;
+        assertThat(findViolations(kill, kill)).containsExactly(Promise.P4);
+        assertThat(findViolations(kill, kill, kill)).isEmpty();
+        client = ClientKind.JDBC;
+        assertThat(findViolations(kill, kill, kill)).containsExactly(Promise.P4);
+    }
+
+    @Test
+    void reportsAJdbcSubmissionThatAKillWithoutAProxyFailsSeparately() {
+        failWith(QueryError.UNANSWERED);
+        lifetime = new Interval(0, 20);
+        client = ClientKind.JDBC;
+        queryIds = List.of();
+        fetches = List.of();
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.SUBMISSION);
+        assertThat(findViolations(FaultKind.RESTART_GATEWAY)).containsExactly(Promise.P4);
+        hasProxy = true;
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
+    }
+
+    @Test
+    void rejectsTenConsecutiveConflictsOfOneStatement() {
+        query = ClientQuery.create("query", "MERGE INTO t -- winner", Map.of());
+        otherObservations.add(createObservation());
+        query = ClientQuery.create("query", "MERGE INTO t", Map.of());
+        failWith("TRANSACTION_CONFLICT");
+        for (int index = 0; index < 9; index++) {
+            lifetime = new Interval(index, index + 1);
+            otherObservations.add(createObservation());
+        }
+        assertThat(findViolations())
+                .as("the tenth is concurrent with the ninth")
+                .isEmpty();
+        lifetime = new Interval(9, 10);
+        assertThat(findViolations()).containsExactly(Promise.P4);
+        query = ClientQuery.create("query", "MERGE INTO t -- other", Map.of());
+        assertThat(findViolations()).isEmpty();
     }
 
     @Test
