@@ -27,7 +27,7 @@ class UnseenWarehouseTest {
     Path root;
 
     @Test
-    @ExpectedFailure("a cluster that has never seen its warehouse takes the mount point for a new one")
+    @ExpectedFailure("unseen-mount-point-becomes-warehouse")
     void aNewClusterWithoutTheMountConfirmsNoSchema() throws IOException {
         Path warehouse = Files.createDirectory(root.resolve("warehouse"));
         createSchemaInNewCluster(warehouse);
