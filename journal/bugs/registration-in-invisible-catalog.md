@@ -1,0 +1,13 @@
+# DROP deletes the files of a table that is registered where the cluster cannot see it (open)
+
+- **Found by:** The developer of [guard-misses-other-tables](guard-misses-other-tables.md).
+- **Symptom:** Another engine registers or imports a table in a catalog that the cluster lacks. DROP or an expiry in Bobbin then makes that
+  table unreadable.
+- **Cause:** Iceberg has no reference from a file to the tables that use it.
+- **Why no fix is possible:** A registration or an import only reads the table, and writes to the other catalog and its directories. Every
+  byte that Bobbin can read is therefore the same with and without it. Without it, DROP must delete the files, since users erase data that
+  way. Iceberg's means to declare such sharing is `gc.enabled=false`, which Bobbin obeys.
+- **Failed attempts:** None. The guard covers each case that leaves a trace: the cluster's other catalogs, and metadata files in the table's
+  directory.
+- **Cost:** None.
+- **Test:** `PeerCatalogTest.dropKeepsARegistrationInACatalogThatTheClusterLacks` is expected to fail.
