@@ -21,6 +21,8 @@ timed by itself.
 | Availability | A drain waits for unread results, for up to 24 hours | [drain-forgets-readers](bugs/drain-forgets-readers.md) |
 | Availability | No file is deleted while an Iceberg catalog is unavailable | [drop-deletes-table-of-another-catalog](bugs/drop-deletes-table-of-another-catalog.md) |
 | Availability | A copy of a warehouse at another path is refused | [restored-copy-deletes-original](bugs/restored-copy-deletes-original.md) |
+| Availability | A JDBC catalog that is restored at another address deletes no files until the operator confirms it | [copied-database-deletes-original](bugs/copied-database-deletes-original.md) |
+| Availability | Statements on a catalog of the type `iceberg` wait for the commit of a `DROP SCHEMA ... CASCADE` | [drop-schema-cascade-not-atomic](bugs/drop-schema-cascade-not-atomic.md) |
 | Availability | A copied gateway store fails its waiting detached statements | [older-store-repeats-detached-write](bugs/older-store-repeats-detached-write.md) |
 | Availability | Two disks that diverged from a recovered log need the operator | [two-disks-from-before-a-recovery-need-the-operator](bugs/two-disks-from-before-a-recovery-need-the-operator.md) |
 | Availability | Statements, plans and pages are refused or wait above a share of the heap | [result-columns-fill-all-coordinators](bugs/result-columns-fill-all-coordinators.md), [large-row-stops-gateway](bugs/large-row-stops-gateway.md) |

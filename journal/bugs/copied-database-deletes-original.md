@@ -1,15 +1,28 @@
-# A copy of a JDBC catalog's database deleted the original's files
+# A copy of a JDBC catalog's database deleted the original's files (partly open)
 
 - **Found by:** The developer of [restored-copy-deletes-original](restored-copy-deletes-original.md).
 - **Symptom:** DROP or an expiry in a dump that was loaded elsewhere destroyed the original's tables.
 - **Cause:** Nothing told the copy from the original.
 - **Fix:** The first commit stores the database's ID, its address and the catalog's location in `bobbin_origins`. A catalog is a copy if
-  its location differs, or both other values do. It deletes files only below a location of its own. The rows of
-  `back-up-catalog` fit any database, at the same location. No fix is possible for a
-  physical clone or those rows with the original's location: it has the same bytes and settings as the original after a failover or a
-  restore, which must delete files. Nor for a dump without the row.
-- **Failed attempts:** None. Comparing only the database's ID was rejected, since `pg_upgrade` and a restore in place would stop all
-  deletions.
-- **Cost:** One more table, which 0.2.0 ignores and a user without the right to create it goes without. After a real move of the database,
-  files stay until the operator deletes the row.
-- **Test:** `CopiedDatabaseTest`, `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles`.
+  its location differs, or both other values do. It deletes files only below a location of its own. The rows of `back-up-catalog` carry that
+  origin too. A dump from 0.2.0 has none, so the first commit after an upgrade also writes the origin to a marker in the warehouse, named
+  after the ledger's oldest key (`OriginMarkers`). A database without an origin that has such a key adopts the marker's.
+- **Why the rest has no fix:** A cluster decides from its settings, its database and the warehouse. In each open case, all three equal those
+  of a catalog that must delete files.
+
+  | Copy | The catalog that it equals |
+  |---|---|
+  | A physical clone with the same `location` | The original after a failover to a replica |
+  | A restore at the same address or SQLite path on another machine | The original after a restore in place |
+  | A dump of an original that this release has not written to | That original at its upgrade: 0.2.0 records no origin anywhere |
+
+  Later writes of the original do not help, since a failover or a restore also leaves files of commits that the database lacks. An idle
+  original writes nothing.
+- **Failed attempts:** The rows of a backup first fitted any database, so a test of a restore deleted the original's files. Comparing only
+  the database's ID was rejected, since `pg_upgrade` and a restore in place would stop all deletions. Comparing only the address would stop
+  them after each failover, and in a second cluster that spells the address differently.
+- **Cost:** One more table, which 0.2.0 ignores and a user without the right to create it goes without, and one hidden file in an upgraded
+  warehouse. After a real move of the database, or a restore at another address, files stay until the operator deletes the row. The same
+  holds for an original whose copy was upgraded first with its `location`. A dump whose ledger lacks the marker's key is not recognized.
+- **Test:** `CopiedDatabaseTest`, with two expected failures; `CatalogBackupTest.aRestoreDeletesFilesOnlyInTheOriginalsDatabase`;
+  `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles`.

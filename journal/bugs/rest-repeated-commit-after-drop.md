@@ -1,11 +1,15 @@
-# A repeated REST commit was rejected although it had been applied (partly open)
+# A repeated REST commit was rejected although it had been applied
 
 - **Found by:** The developer of [rest-repeated-request-destroys-table](rest-repeated-request-destroys-table.md).
-- **Symptom:** An INSERT was applied, its table was dropped, and the repeated request gave TABLE_NOT_FOUND.
+- **Symptom:** An INSERT or an ALTER TABLE was applied, its table was dropped, and the repeated request gave TABLE_NOT_FOUND.
 - **Cause:** The drop had deleted the metadata file with the key, whose absence counted as proof.
-- **Fix:** The drop deletes the new manifest list only if the table had its snapshot, so a missing list makes the outcome unknown. A change
-  without a snapshot, such as a comment, has no such file: its history leaves the same state and response as one in which it lost to the
-  drop. It is still rejected.
-- **Failed attempts:** None. Reporting those as unknown too would make every ALTER TABLE that loses to a drop wait for the commit timeout.
-- **Cost:** One request to the storage when a commit finds its table gone.
-- **Test:** `RestOutcomeTest.anAppliedInsertIsNotRejectedAfterADrop`; `RestKnownIssuesTest` for the open case.
+- **Fix:** The drop deletes the new manifest list only if the table had its snapshot, so a missing list makes the outcome unknown. For a
+  change without a snapshot, a missing manifest list or metadata file of its base does. Such a change loads the table after its fence, and
+  is rejected without a request if the table is gone. In a table without any snapshot, a look between the drop's deletions of two metadata
+  files can still give the rejection.
+- **Failed attempts:** The first fix left out changes without a snapshot, so that an ALTER TABLE that loses to a drop would not wait for the
+  commit timeout.
+- **Cost:** Up to two requests to the storage when a commit finds its table gone. An ALTER TABLE whose table is dropped and purged during
+  its request ends with COMMIT_OUTCOME_UNKNOWN.
+- **Test:** `RestOutcomeTest.anAppliedInsertIsNotRejectedAfterADrop`, `anAppliedAlterationIsNotRejectedAfterADrop` and
+  `anAlterationIsRejectedIfItsTableIsDroppedBeforeItsRequest`.

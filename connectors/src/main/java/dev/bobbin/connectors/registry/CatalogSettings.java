@@ -66,9 +66,10 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                         createCalls(List.of()));
             case "iceberg-jdbc" -> {
                 CatalogCalls calls = createCalls(JDBC_SECRET_KEYS);
+                FileStorage storage = createStorage();
                 yield new CatalogBackup(
-                        calls.call("connect", createJdbcConnector()),
-                        createStorage(),
+                        calls.call("connect", createJdbcConnector(storage)),
+                        storage,
                         createWarehouse(findRoot(), false),
                         calls);
             }
@@ -131,7 +132,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 ConnectorsConfig.forCatalog(ConnectorsConfig.LOCATION, name).name(), root, holdsAllTables);
     }
 
-    private Supplier<PointerStore> createJdbcConnector() {
+    private Supplier<PointerStore> createJdbcConnector(FileStorage storage) {
         String uri = getValue(ConnectorsConfig.CATALOG_URI);
         if (!uri.startsWith("jdbc:postgresql:") && !uri.startsWith(SQLITE_PREFIX)) {
             throw createError(ConnectorsConfig.CATALOG_URI, "a JDBC URL of PostgreSQL or SQLite");
@@ -152,13 +153,13 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
         String root = findRoot();
         return () -> {
             mountCheck.run();
-            return new JdbcPointerStore(registeredName, uri, properties, root);
+            return new JdbcPointerStore(registeredName, uri, properties, root, storage);
         };
     }
 
     private Catalog createJdbcCatalog(
             FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
-        Supplier<PointerStore> connector = createJdbcConnector();
+        Supplier<PointerStore> connector = createJdbcConnector(storage);
         String warehouse = findRoot();
         return new WritableIcebergCatalog(
                 createCalls(JDBC_SECRET_KEYS),

@@ -118,7 +118,9 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 .map(relation -> new QualifiedName(schema, relation))
                 .flatMap(name -> planTableDrop(key, name).or(() -> planViewDrop(name)).stream())
                 .toList();
-        return createHandle(key, schema, new SchemaChange.DropSchema(schema, drops));
+        SchemaChange.DropSchema change = new SchemaChange.DropSchema(schema, drops);
+        calls.run("list the tables of " + schema, () -> change.checkNamesAreLowerCase(metastore.get()));
+        return createHandle(key, schema, change);
     }
 
     @Override
@@ -450,7 +452,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         Optional<BobbinException> error = switch (payload.change()) {
             case FileWrite write -> findStorageError(change.idempotencyKey(), write, decodeFiles(files), fence);
             case SchemaChange.DropSchema drop
-            when !drop.drops().isEmpty() && !fence.mayHavePassed() ->
+            when !connected.hasLedger() && !drop.drops().isEmpty() && !fence.mayHavePassed() ->
                 calls.call("prepare a commit", () -> drop.findNotEmptyError(connected));
             default -> Optional.empty();
         };
@@ -459,10 +461,12 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         }
         Map<String, CatalogChange> steps = payload.getSteps(change.idempotencyKey());
         Map<String, ChangeOutcome> outcomes = new HashMap<>();
-        steps.forEach((key, step) -> outcomes.put(
-                key,
-                new Committer(connected, storage, reader, calls, key, step, payload.clientKey())
-                        .commit(decodeFiles(files), fence)));
+        // With a ledger, the last step commits the others.
+        (connected.hasLedger() ? Map.of(change.idempotencyKey(), payload.change()) : steps)
+                .forEach((key, step) -> outcomes.put(
+                        key,
+                        new Committer(connected, storage, reader, calls, key, step, payload.clientKey())
+                                .commit(decodeFiles(files), fence)));
         PeerCatalogs peers = ClusterCatalogs.createForCommit(peerCatalogs.get());
         if (!connected.hasLedger()) {
             FileCleaner cleaner = new FileCleaner(connected, storage, peers);
@@ -470,6 +474,11 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         }
         ChangeOutcome outcome = requireNonNull(outcomes.get(change.idempotencyKey()));
         if (outcome.rejection() != null) {
+            steps.keySet()
+                    .forEach(key -> outcomes.computeIfAbsent(
+                            key,
+                            _ -> calls.call("read its ledger", () -> connected.findOutcome(key))
+                                    .orElse(outcome)));
             return new CommitResult.Rejected(
                     new BobbinException(addCompletedDrops(outcome.rejection(), steps, outcomes), null));
         }

@@ -13,7 +13,7 @@ public record ChangePayload(CatalogChange change, @Nullable ClientKey clientKey)
     public Map<String, CatalogChange> getSteps(String key) {
         Map<String, CatalogChange> steps = new LinkedHashMap<>();
         if (change instanceof SchemaChange.DropSchema dropSchema) {
-            dropSchema.drops().forEach(drop -> steps.put(key + "x" + steps.size(), drop));
+            steps.putAll(dropSchema.getDropsByKey(key));
         }
         steps.put(key, change);
         return steps;

@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.iceberg.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CommitDecision;
@@ -26,6 +28,8 @@ import dev.bobbin.connectors.storage.FileStorage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +66,13 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
     /** Looks for the effect of a swap that got an error. The library or a proxy may have repeated a request that had succeeded. */
     Effect findFailedSwapEffect(Update update) {
         Effect effect = switch (update) {
-            case Update.PutTable(QualifiedName _, TableMetadata base, TableMetadata updated)
-            when base != null -> {
+            case Update.PutTable put
+            when put.base() != null -> {
+                TableMetadata base = requireNonNull(put.base());
                 List<NamedTable> tables = ((TableChange) change).table().searchCatalog(metastore);
-                yield tables.isEmpty() && !hasLaterVersion(base) && !wasPurged(base, updated)
+                yield tables.isEmpty() && !hasLaterVersion(base) && !wasPurged(base, put.listAddedSnapshots())
                         ? Effect.Status.NOT_APPLIED
-                        : findTableEffect(tables, List.of(new RecentCommits(updated).getLastNumber()));
+                        : findTableEffect(tables, List.of(new RecentCommits(put.updated()).getLastNumber()));
             }
             case Update.PutView _ -> findTargetEffect().or(this::searchViews).orElse(Effect.Status.NOT_APPLIED);
             default -> findEffect(false);
@@ -130,13 +135,18 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
                                 new RecentCommits(version).findOutcome(key).isPresent());
     }
 
-    /** A drop deletes the manifest list of a new snapshot if the table had that snapshot, and does so before the metadata files. */
-    private boolean wasPurged(TableMetadata base, TableMetadata updated) {
-        return updated.snapshots().stream()
-                .filter(snapshot -> base.snapshot(snapshot.snapshotId()) == null)
-                .anyMatch(snapshot -> !new StorageFileIo(storage)
-                        .newInputFile(snapshot.manifestListLocation())
-                        .exists());
+    /**
+     * Returns whether a drop may have deleted the change's metadata file. A drop deletes the manifest lists before the metadata files,
+     * and that of an added snapshot only if the table had it. Without an added snapshot, only the files of {@code base} show the drop.
+     */
+    private boolean wasPurged(TableMetadata base, List<Snapshot> addedSnapshots) {
+        Stream<String> locations = addedSnapshots.isEmpty()
+                ? Stream.concat(
+                        Stream.ofNullable(base.currentSnapshot()).map(Snapshot::manifestListLocation),
+                        Stream.of(base.metadataFileLocation()))
+                : addedSnapshots.stream().map(Snapshot::manifestListLocation);
+        return locations.anyMatch(
+                location -> !new StorageFileIo(storage).newInputFile(location).exists());
     }
 
     private Effect findMoveEffect(MoveRelation move) {

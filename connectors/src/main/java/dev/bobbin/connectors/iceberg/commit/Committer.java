@@ -185,6 +185,9 @@ public record Committer(
         if (metastore.hasLedger()) {
             return metastore.findOutcome(key).<Effect>map(Effect.Applied::new).orElse(Effect.Status.NOT_APPLIED);
         }
+        if (result == Swap.Status.NOT_SENT) {
+            return Effect.Status.NOT_APPLIED;
+        }
         return result == Swap.Status.UNKNOWN
                 ? Effect.Status.UNKNOWN
                 : getEvidence().findFailedSwapEffect(update);

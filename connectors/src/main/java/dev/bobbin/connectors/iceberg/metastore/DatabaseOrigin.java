@@ -9,11 +9,14 @@ import java.nio.file.Path;
 /**
  * Identifies the database of a JDBC catalog. The catalog stores it in its own rows, so a copy of them finds that it is elsewhere.
  *
- * @param databaseId PostgreSQL's identifiers of the server, the database and the catalog's table, or the path of a SQLite file; empty in a backup
- * @param address how the database is reached; empty in a backup
+ * @param databaseId PostgreSQL's identifiers of the server, the database and the catalog's table, or the path of a SQLite file
+ * @param address how the database is reached
  * @param location the catalog's configured location; empty if it has none
  */
 record DatabaseOrigin(String databaseId, String address, String location) {
+    /** The row of a catalog that this release has not written to yet. */
+    static final DatabaseOrigin UNKNOWN = new DatabaseOrigin("", "", "");
+
     static final String TABLE = "bobbin_origins";
     static final String COLUMNS = "database_id, address, location";
     static final String TABLE_DEFINITION = "CREATE TABLE IF NOT EXISTS " + TABLE
@@ -21,12 +24,11 @@ record DatabaseOrigin(String databaseId, String address, String location) {
 
     /**
      * Returns whether {@code current} is this catalog and no copy. An upgrade or a restore of the database changes only its ID, and a
-     * failover only its address. A clone on another machine can keep both, so another location always means a copy. A backup fits any
-     * database.
+     * failover only its address. A clone on another machine can keep both, so another location always means a copy.
      */
     boolean matches(DatabaseOrigin current) {
         return isSame(location, current.location)
-                && (databaseId.isEmpty() || isSame(databaseId, current.databaseId) || isSame(address, current.address));
+                && (isSame(databaseId, current.databaseId) || isSame(address, current.address));
     }
 
     private static boolean isSame(String first, String second) {

@@ -5,12 +5,15 @@ import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state that results from replaying a {@link CatalogLog}. */
@@ -100,6 +103,43 @@ public final class DirectoryPointerStore implements PointerStore {
             }
         }
         return false;
+    }
+
+    /** One entry for all pointers would make the log unreadable for release 0.2.0, so each has its own. */
+    @Override
+    public synchronized boolean removeSchema(
+            String key, ChangeOutcome outcome, String schema, Function<List<Pointer>, Optional<List<Entry>>> removals) {
+        Queue<Entry> pending = new ArrayDeque<>();
+        while (true) {
+            if (pending.isEmpty()) {
+                Optional<List<Entry>> entries = removals.apply(listPointers(schema));
+                if (entries.isEmpty() || outcomes.containsKey(key)) {
+                    return false;
+                }
+                for (Entry entry : entries.get()) {
+                    if (!outcomes.containsKey(entry.key())) {
+                        pending.add(entry);
+                    }
+                }
+                pending.add(new Entry(
+                        key,
+                        outcome,
+                        schemas.contains(schema) ? new RemoveSchema(schema) : new SwapPointer(null, null)));
+            }
+            Entry entry = pending.remove();
+            if (!isApplicable(entry)) {
+                return false;
+            }
+            if (!log.appendEntry(entryCount, lastEntry, entry)) {
+                // Another process has appended an entry, so the schema is checked again.
+                pending.clear();
+                continue;
+            }
+            applyEntry(entry);
+            if (pending.isEmpty()) {
+                return true;
+            }
+        }
     }
 
     @GuardedBy("this")

@@ -1,12 +1,17 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import dev.bobbin.core.error.BobbinException;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.iceberg.jdbc.UncheckedSQLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores the {@link DatabaseOrigin} of one JDBC catalog, and compares it with the present one. */
 final class JdbcOrigins {
+    private static final Logger LOG = LoggerFactory.getLogger(JdbcOrigins.class);
+
     /** Insufficient privilege, undefined function, unsupported feature. */
     private static final Pattern UNAVAILABLE_FEATURE_STATE = Pattern.compile("42501|42883|0A000");
 
@@ -14,9 +19,11 @@ final class JdbcOrigins {
     private final String catalog;
     private final String uri;
     private final String location;
+    private final OriginMarkers markers;
     private volatile boolean isRecorded;
 
-    JdbcOrigins(JdbcDatabase database, String catalog, String uri, String location) {
+    JdbcOrigins(JdbcDatabase database, String catalog, String uri, String location, OriginMarkers markers) {
+        this.markers = markers;
         this.database = database;
         this.catalog = catalog;
         this.uri = uri;
@@ -26,20 +33,37 @@ final class JdbcOrigins {
     /** The first write stores the origin, so that a reader needs no right to change the database. */
     void recordOrigin() {
         if (!isRecorded) {
-            isRecorded = callIfPermitted(this::storeOrigin).orElse(true);
+            try {
+                isRecorded = callIfPermitted(this::storeOrigin).orElse(true);
+            } catch (BobbinException e) {
+                LOG.warn(
+                        "Deferring the origin of catalog {} to its next deletion of files: {}",
+                        catalog,
+                        e.getMessage());
+                isRecorded = true;
+            }
         }
     }
 
-    /** The backup of a copy remains a copy. */
+    /** A backup that is restored in another database is a copy, like a dump. The backup of a copy remains a copy. */
     DatabaseOrigin getOriginOfBackup() {
-        return findOriginal().orElse(new DatabaseOrigin("", "", location));
+        return findKnownOrigin().orElseGet(this::readCurrentOrigin);
     }
 
     /** Returns the origin of the database of which this one is a copy. */
     Optional<DatabaseOrigin> findOriginal() {
-        return callIfPermitted(this::findStoredOrigin)
-                .flatMap(stored -> stored)
-                .filter(stored -> !stored.matches(readCurrentOrigin()));
+        if (findReadableOrigin().equals(Optional.of(DatabaseOrigin.UNKNOWN))) {
+            var _ = callIfPermitted(this::storeOrigin);
+        }
+        return findKnownOrigin().filter(stored -> !stored.matches(readCurrentOrigin()));
+    }
+
+    private Optional<DatabaseOrigin> findKnownOrigin() {
+        return findReadableOrigin().filter(stored -> !stored.equals(DatabaseOrigin.UNKNOWN));
+    }
+
+    private Optional<DatabaseOrigin> findReadableOrigin() {
+        return callIfPermitted(this::findStoredOrigin).flatMap(stored -> stored);
     }
 
     private Optional<DatabaseOrigin> findStoredOrigin() {
@@ -73,21 +97,40 @@ final class JdbcOrigins {
     }
 
     /** Returns false in a copy, which keeps the original's row until an operator deletes it. */
-    private boolean storeOrigin() {
+    private synchronized boolean storeOrigin() {
+        if (!database.hasColumn(DatabaseOrigin.TABLE, "location")) {
+            createTable();
+        }
         DatabaseOrigin current = readCurrentOrigin();
         DatabaseOrigin stored = findStoredOrigin().orElse(null);
+        if (DatabaseOrigin.UNKNOWN.equals(stored)) {
+            DatabaseOrigin original = markers.findOrMarkOriginal(current);
+            return writeRow(original) && original.equals(current);
+        }
         if (stored != null && (stored.equals(current) || !stored.matches(current))) {
             return stored.equals(current);
         }
-        if (!database.hasColumn(DatabaseOrigin.TABLE, "location")) {
-            var _ = database.runAction(
-                    connection -> JdbcDatabase.executeUpdate(connection, DatabaseOrigin.TABLE_DEFINITION));
-        }
+        return writeRow(current);
+    }
+
+    /** Each existing catalog gets {@link DatabaseOrigin#UNKNOWN}, since a missing row means that an operator has declared the original. */
+    private void createTable() {
+        String sql =
+                "INSERT INTO %s (catalog_name, %s) SELECT DISTINCT catalog_name, '', '', '' FROM iceberg_tables WHERE true ON CONFLICT DO NOTHING"
+                        .formatted(DatabaseOrigin.TABLE, DatabaseOrigin.COLUMNS);
+        var _ = database.runTransaction(connection -> {
+            JdbcDatabase.executeUpdate(connection, DatabaseOrigin.TABLE_DEFINITION);
+            JdbcDatabase.executeUpdate(connection, sql);
+            return true;
+        });
+    }
+
+    private boolean writeRow(DatabaseOrigin origin) {
         String sql =
                 "INSERT INTO %1$s (catalog_name, %2$s) VALUES (?, ?, ?, ?) ON CONFLICT (catalog_name) DO UPDATE SET (%2$s) = (excluded.database_id, excluded.address, excluded.location)"
                         .formatted(DatabaseOrigin.TABLE, DatabaseOrigin.COLUMNS);
         return database.runTransaction(connection -> JdbcDatabase.executeUpdate(
-                connection, sql, catalog, current.databaseId(), current.address(), location));
+                connection, sql, catalog, origin.databaseId(), origin.address(), origin.location()));
     }
 
     /** A database user may have rights only to the tables that an earlier release used. */

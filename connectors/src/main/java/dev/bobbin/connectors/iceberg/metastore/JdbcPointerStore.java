@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import com.google.common.base.Strings;
+import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
@@ -8,12 +9,15 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.Mutation;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.RemoveSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
+import dev.bobbin.connectors.storage.FileStorage;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import org.apache.iceberg.ClientPool;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +45,16 @@ public final class JdbcPointerStore implements PointerStore {
      * @param properties with the Iceberg library's property names
      * @param location the catalog's configured location, if it has one
      */
-    public JdbcPointerStore(String catalog, String uri, Map<String, String> properties, @Nullable String location) {
+    public JdbcPointerStore(
+            String catalog,
+            String uri,
+            Map<String, String> properties,
+            @Nullable String location,
+            FileStorage storage) {
         this.catalog = catalog;
         database = new JdbcDatabase(uri, properties);
-        origins = new JdbcOrigins(database, catalog, uri, Strings.nullToEmpty(location));
+        origins = new JdbcOrigins(
+                database, catalog, uri, Strings.nullToEmpty(location), new OriginMarkers(database, catalog, storage));
         if (!database.hasColumn(TABLES, "table_name")) {
             try (JdbcCatalog creator = new JdbcCatalog(_ -> new InMemoryFileIO(), null, true)) {
                 Map<String, String> creatorProperties = new HashMap<>(properties);
@@ -101,9 +111,14 @@ public final class JdbcPointerStore implements PointerStore {
     }
 
     private List<Pointer> queryPointers(String condition, String... parameters) {
+        return database.runAction(connection -> queryPointers(connection, condition, parameters));
+    }
+
+    private List<Pointer> queryPointers(Connection connection, String condition, String... parameters)
+            throws SQLException {
         String sql = "SELECT table_namespace, table_name, %s, metadata_location FROM iceberg_tables%s"
                 .formatted(hasViews ? "coalesce(iceberg_type, 'TABLE')" : "'TABLE'", condition);
-        return database.queryRows(sql, parameters).stream()
+        return JdbcDatabase.queryRows(connection, sql, parameters).stream()
                 .map(row ->
                         new Pointer(new QualifiedName(row.get(0), row.get(1)), Kind.valueOf(row.get(2)), row.get(3)))
                 .toList();
@@ -136,6 +151,33 @@ public final class JdbcPointerStore implements PointerStore {
 
     @Override
     public boolean apply(String key, ChangeOutcome outcome, Mutation mutation) {
+        return runChange(key, outcome, connection -> applyMutation(connection, mutation));
+    }
+
+    @Override
+    public boolean removeSchema(
+            String key, ChangeOutcome outcome, String schema, Function<List<Pointer>, Optional<List<Entry>>> removals) {
+        return runChange(key, outcome, connection -> {
+            lockSchema(connection, schema);
+            Optional<List<Entry>> entries = removals.apply(queryPointers(
+                    connection, BY_SCHEMA + (database.isPostgres() ? " FOR UPDATE" : ""), catalog, schema));
+            for (Entry entry : entries.orElse(List.of())) {
+                if (!insertOutcome(connection, entry.key(), entry.outcome())
+                        || !applyMutation(connection, entry.mutation())) {
+                    return false;
+                }
+            }
+            // A schema that exists only through its tables has no row to remove.
+            return entries.isPresent()
+                    && (applyMutation(connection, new RemoveSchema(schema))
+                            || queryPointers(connection, BY_SCHEMA, catalog, schema)
+                                    .isEmpty());
+        });
+    }
+
+    /** Records {@code outcome} and runs {@code action} in one transaction, which is committed if both succeed. */
+    private boolean runChange(
+            String key, ChangeOutcome outcome, ClientPool.Action<Boolean, Connection, SQLException> action) {
         createLedger();
         origins.recordOrigin();
         return database.runTransaction(connection -> {
@@ -143,11 +185,13 @@ public final class JdbcPointerStore implements PointerStore {
                 // The server ends the transaction of a paused coordinator, whose locks would block its successor.
                 JdbcDatabase.executeUpdate(connection, "SET LOCAL idle_in_transaction_session_timeout = '5s'");
             }
-            String record =
-                    "INSERT INTO bobbin_commits (idempotency_key, outcome) VALUES (?, ?) ON CONFLICT DO NOTHING";
-            return JdbcDatabase.executeUpdate(connection, record, key, LedgerFormat.encode(outcome))
-                    && applyMutation(connection, mutation);
+            return insertOutcome(connection, key, outcome) && action.run(connection);
         });
+    }
+
+    private static boolean insertOutcome(Connection connection, String key, ChangeOutcome outcome) throws SQLException {
+        String sql = "INSERT INTO bobbin_commits (idempotency_key, outcome) VALUES (?, ?) ON CONFLICT DO NOTHING";
+        return JdbcDatabase.executeUpdate(connection, sql, key, LedgerFormat.encode(outcome));
     }
 
     private boolean applyMutation(Connection connection, Mutation mutation) throws SQLException {

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
@@ -14,12 +16,16 @@ import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -187,7 +193,13 @@ public final class PointerMetastore implements Metastore {
 
     @Override
     public Swap prepareSwap(String key, Update update, ChangeOutcome outcome, FileIO newFiles) {
+        if (update instanceof Update.DropSchemaWithRelations drop) {
+            return createSwap(
+                    () -> store.removeSchema(key, outcome, drop.schema(), pointers -> listRemovals(drop, pointers)));
+        }
         PointerStore.Mutation mutation = switch (update) {
+            case Update.DropSchemaWithRelations _ ->
+                throw new IllegalArgumentException("Each drop is its own mutation");
             case Update.None _ -> new SwapPointer(null, null);
             case Update.CreateSchema(String schema) -> new PointerStore.AddSchema(schema);
             case Update.DropSchema(String schema) -> new PointerStore.RemoveSchema(schema);
@@ -203,9 +215,42 @@ public final class PointerMetastore implements Metastore {
                                         move.base().metadataLocation()));
             case Update.PutView put -> writeView(key, put, newFiles);
         };
+        return createSwap(() -> store.apply(key, outcome, mutation));
+    }
+
+    /** A table or view may have a newer pointer than its drop, so that frequent writes to it do not starve the statement. */
+    private Optional<List<Entry>> listRemovals(Update.DropSchemaWithRelations drop, List<Pointer> pointers) {
+        Map<QualifiedName, Pointer> remaining = new HashMap<>(Maps.uniqueIndex(pointers, Pointer::name));
+        List<Entry> entries = new ArrayList<>();
+        drop.drops().forEach((key, planned) -> {
+            Optional<Pointer> removed = planned.flatMap(
+                    move -> Optional.ofNullable(remaining.get(move.base().name()))
+                            .filter(pointer -> isSameRelation(move, pointer)));
+            removed.ifPresent(pointer -> remaining.remove(pointer.name()));
+            // The files of a damaged table or view stay.
+            String purgedLocation = removed.filter(_ -> !planned.orElseThrow().requiresBase())
+                    .map(Pointer::metadataLocation)
+                    .orElse(null);
+            entries.add(
+                    new Entry(key, ChangeOutcome.ofDrop(purgedLocation), new SwapPointer(removed.orElse(null), null)));
+        });
+        return remaining.isEmpty() ? Optional.of(entries) : Optional.empty();
+    }
+
+    private boolean isSameRelation(Update.Move move, Pointer pointer) {
+        String uuid = move.uuid();
+        return pointer.equals(move.base())
+                || (uuid != null
+                        && uuid.equals(
+                                pointer.kind() == Kind.TABLE
+                                        ? readTable(pointer.metadataLocation()).uuid()
+                                        : readView(pointer.metadataLocation()).uuid()));
+    }
+
+    private static Swap createSwap(BooleanSupplier change) {
         return _ -> {
             try {
-                return store.apply(key, outcome, mutation) ? Swap.Status.APPLIED : Swap.Status.CONFLICT;
+                return change.getAsBoolean() ? Swap.Status.APPLIED : Swap.Status.CONFLICT;
             } catch (UncheckedSQLException e) {
                 if (JdbcDatabase.hasState(e, REFUSAL_SQL_STATE)) {
                     return new Swap.Refused(e);

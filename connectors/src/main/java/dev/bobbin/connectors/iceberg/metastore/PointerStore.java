@@ -1,10 +1,12 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Stores schema names, the location of each table's and view's current metadata file, and a ledger of outcomes. */
@@ -63,4 +65,13 @@ public interface PointerStore {
      * {@code key} has an outcome or the mutation's requirement does not hold.
      */
     boolean apply(String key, ChangeOutcome outcome, Mutation mutation);
+
+    /**
+     * Applies the entries that remove the pointers of {@code schema}, and then removes it like {@link #apply}, if it exists. No change by this
+     * process comes between them. A store with transactions applies all or none of them.
+     *
+     * @param removals returns those entries for the schema's current pointers, or empty if one of the pointers must stay
+     */
+    boolean removeSchema(
+            String key, ChangeOutcome outcome, String schema, Function<List<Pointer>, Optional<List<Entry>>> removals);
 }

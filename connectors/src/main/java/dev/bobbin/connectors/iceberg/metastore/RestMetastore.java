@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -187,6 +188,11 @@ public final class RestMetastore implements Metastore {
             return fence -> send(() ->
                     requests.apply(fence, move.requiresBase() ? move.base().metadataLocation() : null));
         }
+        if (update instanceof Update.PutTable put
+                && put.base() != null
+                && put.listAddedSnapshots().isEmpty()) {
+            return _ -> send(() -> commitWithoutSnapshot(put));
+        }
         Runnable request;
         try {
             request = prepareRequest(key, update);
@@ -198,6 +204,15 @@ public final class RestMetastore implements Metastore {
             request.run();
             return Swap.Status.APPLIED;
         });
+    }
+
+    /** A drop removes all evidence of such an update, so the table is loaded only after the fence, which can take long. */
+    private Swap.Status commitWithoutSnapshot(Update.PutTable put) {
+        TableMetadata base = requireNonNull(put.base());
+        Optional<TableOperations> operations = findOperations(put.name())
+                .filter(found -> Objects.equals(found.current().uuid(), base.uuid()));
+        operations.ifPresent(found -> RestClientInterceptor.commitUpdate(found, base, put.updated()));
+        return operations.isPresent() ? Swap.Status.APPLIED : Swap.Status.NOT_SENT;
     }
 
     @Override
@@ -296,6 +311,8 @@ public final class RestMetastore implements Metastore {
                                 replaceUuid(
                                         put.updated(), staged.currentMetadata().uuid()));
             }
+            case Update.DropSchemaWithRelations _ ->
+                throw new IllegalArgumentException("Each drop takes its own requests");
             case Update.Move _ -> throw new IllegalArgumentException("A move takes several requests");
             case Update.PutView put
             when put.base() != null -> {

@@ -12,6 +12,8 @@ public interface Swap {
         CONFLICT,
         /** The table, view or schema does not exist. */
         NOT_FOUND,
+        /** The table had left its name before the request, so none was sent. */
+        NOT_SENT,
         /** The responses do not show whether the update took effect. */
         UNKNOWN
     }

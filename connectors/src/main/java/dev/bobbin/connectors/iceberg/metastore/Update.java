@@ -1,6 +1,10 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.view.ViewMetadata;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +18,20 @@ public sealed interface Update {
 
     record DropSchema(String schema) implements Update {}
 
-    record PutTable(QualifiedName name, @Nullable TableMetadata base, TableMetadata updated) implements Update {}
+    /**
+     * Drops a schema with its tables and views, if it has no others. Only a metastore with a ledger supports it.
+     *
+     * @param drops by the idempotency key under which each is recorded; empty for a table or view that has left the schema
+     */
+    record DropSchemaWithRelations(String schema, Map<String, Optional<Move>> drops) implements Update {}
+
+    record PutTable(QualifiedName name, @Nullable TableMetadata base, TableMetadata updated) implements Update {
+        public List<Snapshot> listAddedSnapshots() {
+            return updated.snapshots().stream()
+                    .filter(snapshot -> base == null || base.snapshot(snapshot.snapshotId()) == null)
+                    .toList();
+        }
+    }
 
     /**
      * Renames or drops a table or a view.

@@ -128,6 +128,22 @@ class CatalogBackupTest {
     }
 
     @Test
+    void aRestoreDeletesFilesOnlyInTheOriginalsDatabase() throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no database");
+        copyWhile();
+        String copyUri = "jdbc:sqlite:" + target.resolveSibling("copy.db");
+        restoreRows(copyUri, target);
+        Lakehouse copy = Lakehouse.connect(Map.of("type", type, "location", warehouse.toString(), "uri", copyUri));
+
+        copy.execute(copy.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+
+        Lakehouse restored = restoreBackup();
+        restored.execute(restored.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(2);
+    }
+
+    @Test
     void refusesAnEmptyMountPoint() throws IOException {
         PathUtils.deleteDirectory(warehouse);
         Files.createDirectory(warehouse);

@@ -14,6 +14,7 @@ import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.CommitFence;
+import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorCode;
@@ -119,6 +120,16 @@ abstract class CatalogFixture {
 
     Write prepareFullExpiry(String table) {
         return Write.of(second.catalog().beginExpireSnapshots(createKey(), "s", table, Long.MAX_VALUE, 1));
+    }
+
+    Throwable dropSchemaDuringACreation() {
+        Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
+        CommitResult result = first.commit(
+                drop,
+                pauseOnce(
+                        () -> second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)))));
+        first.catalog().cleanUp(drop.handle(), List.of(), false);
+        return ((CommitResult.Rejected) result).cause();
     }
 
     /** Rows alternate between two regions, and each day has two rows. */

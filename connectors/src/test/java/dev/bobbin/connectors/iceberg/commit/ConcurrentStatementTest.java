@@ -3,13 +3,13 @@ package dev.bobbin.connectors.iceberg.commit;
 import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.error.StandardErrorCode;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -62,11 +62,6 @@ class ConcurrentStatementTest extends CatalogFixture {
     }
 
     @Test
-    void rejectedDropOfASchemaNamesTheDroppedTables() {
-        assertThat(dropSchemaDuringACreation()).hasMessageEndingWith("has dropped 1 of its tables and views: s.t");
-    }
-
-    @Test
     void dropOfASchemaKeepsItsTablesAfterACreationBeforeItsCommit() {
         Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
         second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
@@ -75,12 +70,55 @@ class ConcurrentStatementTest extends CatalogFixture {
         assertRows("t", 0, 4);
     }
 
+    /** Only a REST catalog drops the tables before it checks the schema for the last time. */
     @Test
-    @ExpectedFailure("drop-schema-cascade-not-atomic")
-    void dropOfASchemaKeepsItsTablesAfterACreationDuringItsCommit() {
-        var _ = dropSchemaDuringACreation();
+    void dropOfASchemaKeepsOrNamesItsTablesAfterACreationDuringItsCommit() {
+        Throwable failure = dropSchemaDuringACreation();
 
-        assertThat(first.catalog().listTables("s")).contains("t");
+        if (server == null) {
+            assertThat(failure).hasMessage("Cannot drop non-empty schema 's'");
+            assertRows("t", 0, 4);
+        } else {
+            assertThat(failure).hasMessageEndingWith("has dropped 1 of its tables and views: s.t");
+        }
+    }
+
+    @Test
+    void dropOfASchemaDeletesTheFilesOfAnInsertDuringItsCommit() throws IOException {
+        Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
+
+        first.commit(drop, pauseOnce(() -> second.execute(second.prepareInsert("t", createRows(4, 6)))));
+        first.catalog().cleanUp(drop.handle(), List.of(), true);
+
+        assertThat(second.catalog().listSchemas()).isEmpty();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void dropOfASchemaKeepsATableThatTakesAPlannedNameDuringItsCommit() {
+        Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
+
+        CommitResult result = first.commit(drop, pauseOnce(() -> {
+            second.execute(second.prepareDrop("t"));
+            second.execute(second.prepareCreate("t", DEFINITION, SaveMode.FAIL, createRows(4, 6)));
+        }));
+        first.catalog().cleanUp(drop.handle(), List.of(), false);
+
+        assertThat(result).isInstanceOf(CommitResult.Rejected.class);
+        assertRows("t", 4, 6);
+    }
+
+    @Test
+    void dropOfASchemaKeepsATableThatLeavesItDuringItsCommit() throws IOException {
+        second.createSchema("other");
+        Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
+        Write rename = Write.of(second.catalog().beginRenameTable(createKey(), "s", "t", "other", "t"));
+
+        var _ = catchThrowable(() -> first.commit(drop, pauseOnce(() -> second.execute(rename))));
+        first.catalog().cleanUp(drop.handle(), List.of(), true);
+
+        assertThat(second.catalog().listTables("other")).containsExactly("t");
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
     @Test
@@ -113,14 +151,5 @@ class ConcurrentStatementTest extends CatalogFixture {
                 .hasSize(2);
         assertThat(manifestLists).as("a list and a manifest for each snapshot").hasSize(4);
         assertRows("t", 0, 5);
-    }
-
-    private Throwable dropSchemaDuringACreation() {
-        Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
-        CommitResult result = first.commit(
-                drop,
-                pauseOnce(
-                        () -> second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)))));
-        return ((CommitResult.Rejected) result).cause();
     }
 }

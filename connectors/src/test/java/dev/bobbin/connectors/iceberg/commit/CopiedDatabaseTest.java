@@ -74,9 +74,32 @@ class CopiedDatabaseTest extends CatalogFixture {
         assertDropKeepsFiles(connectToClone("warehouse"));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"warehouse", "other"})
+    void aDumpOfTheSecondReleaseKeepsTheFilesOfAnUpgradedOriginal(String location) throws Exception {
+        Lakehouse original = upgradeAfterDump();
+
+        assertDropKeepsFiles(connect(root.resolve("copy.db"), location));
+
+        original.execute(original.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void aDumpOfTheSecondReleaseDeletesFilesWithoutTheOriginalsRow() throws Exception {
+        var _ = upgradeAfterDump();
+        Lakehouse copy = connect(root.resolve("copy.db"), "warehouse");
+        copy.createSchema("restored");
+        executeUpdate("copy.db", "DELETE FROM bobbin_origins");
+
+        copy.execute(copy.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
     @Test
     @ExpectedFailure("copied-database-deletes-original")
-    void aDumpOfTheSecondReleaseKeepsTheOriginalsFiles() throws Exception {
+    void aDumpKeepsTheFilesOfAnOriginalThatStillRunsTheSecondRelease() throws Exception {
         executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
 
         assertDropKeepsFiles(connectToCopy("warehouse"));
@@ -113,6 +136,15 @@ class CopiedDatabaseTest extends CatalogFixture {
                 Write.of(copy.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1));
         assertThat(copy.commit(expiry, Lakehouse.LEADER)).asString().contains("database is a copy");
         copy.execute(expiry);
+    }
+
+    /** Copies the database as release 0.2.0 leaves it to {@code copy.db}, and returns the original after its next commit. */
+    private Lakehouse upgradeAfterDump() throws IOException, SQLException {
+        executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
+        Files.copy(root.resolve("catalog.db"), root.resolve("copy.db"));
+        Lakehouse original = Lakehouse.connect(properties);
+        original.createSchema("upgraded");
+        return original;
     }
 
     private void assertDropKeepsFiles(Lakehouse copy) throws IOException {

@@ -11,20 +11,28 @@ import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.TableDefinition;
 import dev.bobbin.connectors.TestPredicates;
+import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
 import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
+import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.NamedTable;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.connectors.parquet.FooterCache;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.LocalStorage;
+import dev.bobbin.connectors.storage.MountChecks;
+import dev.bobbin.connectors.storage.OutageRetry;
 import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.type.SimpleType;
@@ -34,6 +42,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,10 +58,12 @@ import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -218,10 +229,88 @@ class FileOwnershipTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(isDenied ? 0 : 4);
     }
 
+    @Test
+    void dropOfASchemaWithAMixedCaseTableDropsNothing() {
+        Schema schema = getMetadata("t").schema();
+        useCatalogAsOtherEngine(other -> other.createTable(TableIdentifier.of("s", "Orders"), schema));
+
+        assertThatThrownBy(() -> {
+                    Write drop = Write.of(first.catalog().beginDropSchema(Lakehouse.createKey(), "s", List.of("t")));
+                    throw ((CommitResult.Rejected) first.commit(drop, () -> {})).cause();
+                })
+                .hasMessageContaining("upper-case");
+        assertRows("t", 0, 4);
+    }
+
+    @Test
+    void dropOfASchemaKeepsTheFilesOfATableThatAnotherEngineHasUnregistered() throws IOException {
+        Write drop = Write.of(first.catalog().beginDropSchema(Lakehouse.createKey(), "s", List.of("t")));
+        useCatalogAsOtherEngine(other -> {
+            other.dropTable(TableIdentifier.of("s", "t"), false);
+            other.dropNamespace(Namespace.of("s"));
+        });
+
+        var _ = catchThrowable(() -> first.execute(drop));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    @Test
+    void deniedDeletionsFailADropOnlyBeforeItsCommit() throws IOException {
+        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            if (method.getName().matches("delete.*|cleanDirectory")) {
+                throw FileStorage.createError("remove", "file", new AccessDeniedException("file"));
+            }
+            try {
+                return method.invoke(new LocalStorage(), arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+        Lakehouse denied = new Lakehouse(new WritableIcebergCatalog(
+                new CatalogCalls("lake", List.of(), new OutageRetry(Duration.ZERO)),
+                this::openMetastore,
+                storage,
+                new FooterCache(),
+                warehouse.toString(),
+                MountChecks.NONE,
+                List::of));
+        assertThatThrownBy(() -> denied.prepareDrop("t")).hasMessageContaining("Failed to remove");
+        assertRows("t", 0, 4);
+
+        Write drop = first.prepareDrop("t");
+        assertThat(denied.commit(drop, LEADER)).isInstanceOf(CommitResult.Committed.class);
+        assertThat(second.catalog().listTables("s")).isEmpty();
+        assertThatThrownBy(() -> denied.catalog().cleanUp(drop.handle(), List.of(), true))
+                .hasMessageContaining("Failed to remove");
+
+        second.catalog().cleanUp(drop.handle(), List.of(), true);
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    private Metastore openMetastore() {
+        StorageFileIo files = new StorageFileIo(new LocalStorage());
+        return switch (type) {
+            case "iceberg" ->
+                new PointerMetastore(
+                        new DirectoryPointerStore(warehouse, () -> {}),
+                        files,
+                        new Warehouse("location", warehouse.toString(), true));
+            case "iceberg-jdbc" -> openJdbcMetastore();
+            default ->
+                new RestMetastore(
+                        "lake", Map.of("uri", server.getUri().toString(), "token", RestCatalogServer.TOKEN), files);
+        };
+    }
+
     private Metastore openJdbcMetastore() {
         return new PointerMetastore(
                 new JdbcPointerStore(
-                        "lake", "jdbc:sqlite:" + root.resolve("catalog.db"), Map.of(), warehouse.toString()),
+                        "lake",
+                        "jdbc:sqlite:" + root.resolve("catalog.db"),
+                        Map.of(),
+                        warehouse.toString(),
+                        new LocalStorage()),
                 new StorageFileIo(new LocalStorage()),
                 new Warehouse("location", warehouse.toString(), false));
     }

@@ -24,14 +24,11 @@ class RestKnownIssuesTest extends CatalogFixture {
     }
 
     @Test
-    @ExpectedFailure("rest-repeated-commit-after-drop")
-    void anAppliedAlterationIsNotRejectedAfterADrop() {
-        Write comment = Write.of(first.catalog()
-                .beginAlterTable(Lakehouse.createKey(), "s", "t", new TableAlteration.SetComment(null, "first")));
-        server.repeatNextChange(() -> second.execute(second.prepareDrop("t")));
+    @ExpectedFailure("drop-schema-cascade-not-atomic")
+    void dropOfASchemaKeepsItsTablesAfterACreationDuringItsCommit() {
+        var _ = dropSchemaDuringACreation();
 
-        assertThat(String.valueOf(catchThrowable(() -> first.execute(comment))))
-                .doesNotContain("was dropped or renamed");
+        assertThat(first.catalog().listTables("s")).contains("t");
     }
 
     /** While the table has its temporary name, another engine takes both the old and the new name. */

@@ -285,6 +285,34 @@ class RestOutcomeTest extends CatalogFixture {
     }
 
     @Test
+    void anAppliedAlterationIsNotRejectedAfterADrop() {
+        Write comment = prepareComment("first");
+        server.repeatNextChange(() -> second.execute(second.prepareDrop("t")));
+
+        assertThatThrownBy(() -> first.execute(comment)).hasMessageContaining(UNKNOWN_MESSAGE);
+    }
+
+    @Test
+    void anAlterationIsRejectedIfItsTableIsDroppedBeforeItsRequest() {
+        Write comment = prepareComment("first");
+        CommitFence drop = pauseOnce(() -> second.execute(second.prepareDrop("t")));
+
+        CommitResult result = first.commit(comment, new CommitFence() {
+            @Override
+            public void checkLeadership() {
+                drop.checkLeadership();
+            }
+
+            @Override
+            public boolean mayHavePassed() {
+                return false;
+            }
+        });
+
+        assertThat(((CommitResult.Rejected) result).cause()).hasMessageContaining("was dropped or renamed");
+    }
+
+    @Test
     void anAppliedInsertIsNotRejectedAfterADrop() {
         Write insert = first.prepareInsert("t", createRows(4, 5));
         server.repeatNextChange(() -> second.execute(second.prepareDrop("t")));

@@ -9,6 +9,7 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.RemoveSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
+import dev.bobbin.connectors.storage.LocalStorage;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -30,7 +31,7 @@ class JdbcPointerStoreTest {
     @BeforeEach
     void createTable(@TempDir Path directory) {
         uri = "jdbc:sqlite:" + directory.resolve("catalog.db");
-        store = new JdbcPointerStore("lake", uri, Map.of(), null);
+        store = new JdbcPointerStore("lake", uri, Map.of(), null, new LocalStorage());
         assertThat(store.apply("schema", OUTCOME, new AddSchema("s"))).isTrue();
         assertThat(store.apply("table", OUTCOME, new SwapPointer(null, TABLE))).isTrue();
     }

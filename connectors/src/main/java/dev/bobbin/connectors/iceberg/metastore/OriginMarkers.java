@@ -1,0 +1,131 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.storage.FileStorage;
+import dev.bobbin.connectors.storage.OutputFile;
+import dev.bobbin.connectors.storage.StorageErrors;
+import dev.bobbin.core.error.BobbinException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Files in a warehouse that name the first database in which a catalog of an earlier release was upgraded. A dump from before the
+ * upgrade has no {@link DatabaseOrigin}, but its ledger shares the random key in a marker's name with that database.
+ */
+record OriginMarkers(JdbcDatabase database, String catalog, FileStorage storage) {
+    private static final Logger LOG = LoggerFactory.getLogger(OriginMarkers.class);
+    private static final Pattern MARKER_KEY = Pattern.compile("/([^/.]+)\\.[^/]+$");
+
+    /** Group 1 is the root under which {@link PointerMetastore#chooseLocation} has placed a table. A copy may be configured with another. */
+    private static final Pattern TABLE_ROOT = Pattern.compile("(.+)/\\w+/\\w+-\\w{16,}/metadata/[^/]+");
+
+    /** Returns the origin in a marker of another database. If there is none, it marks and returns {@code current}. */
+    DatabaseOrigin findOrMarkOriginal(DatabaseOrigin current) {
+        List<List<String>> oldestKey =
+                database.queryRows("SELECT idempotency_key FROM bobbin_commits ORDER BY committed_at LIMIT 1");
+        if (oldestKey.isEmpty()) {
+            return current;
+        }
+        List<DatabaseOrigin> origins = listRoots(current).stream()
+                .flatMap(root -> listMarkers(root, current).stream())
+                .filter(this::hasKeyInLedger)
+                .flatMap(location -> callUnlessRefused(() -> readMarker(location)).stream())
+                .toList();
+        if (origins.isEmpty() && !current.location().isEmpty()) {
+            var _ = callUnlessRefused(() -> writeMarker(oldestKey.getFirst().getFirst(), current));
+        }
+        return origins.isEmpty() || origins.stream().anyMatch(origin -> origin.matches(current))
+                ? current
+                : origins.getFirst();
+    }
+
+    private List<String> listRoots(DatabaseOrigin current) {
+        Stream<String> tableRoots =
+                database
+                        .queryRows("SELECT metadata_location FROM iceberg_tables WHERE catalog_name = ?", catalog)
+                        .stream()
+                        .map(row -> TABLE_ROOT.matcher(String.valueOf(row.getFirst())))
+                        .filter(Matcher::matches)
+                        .map(location -> location.group(1));
+        return Stream.concat(Stream.of(current.location()), tableRoots)
+                .filter(root -> !root.isEmpty())
+                .distinct()
+                .toList();
+    }
+
+    /** A table's root may be gone for good, as with a deleted bucket, so only an outage of the catalog's own location is awaited. */
+    private Set<String> listMarkers(String root, DatabaseOrigin current) {
+        try {
+            return callUnlessRefused(
+                            () -> storage.listAllFiles(getDirectory(root)).keySet())
+                    .orElse(Set.of());
+        } catch (BobbinException e) {
+            if (root.equals(current.location())) {
+                throw e;
+            }
+            LOG.warn("Ignoring the origin markers in {}: {}", root, e.getMessage());
+            return Set.of();
+        }
+    }
+
+    /** The catalogs of one database share its ledger. */
+    private String getDirectory(String root) {
+        return root + "/.bobbin-origins/" + Hashing.farmHashFingerprint64().hashString(catalog, UTF_8);
+    }
+
+    private boolean hasKeyInLedger(String markerLocation) {
+        Matcher key = MARKER_KEY.matcher(markerLocation);
+        return key.find()
+                && !database.queryRows("SELECT 1 FROM bobbin_commits WHERE idempotency_key = ?", key.group(1))
+                        .isEmpty();
+    }
+
+    private DatabaseOrigin readMarker(String location) {
+        try (InputStream input =
+                new StorageFileIo(storage).newInputFile(location).newStream()) {
+            return LedgerFormat.decode(new String(input.readAllBytes(), UTF_8), DatabaseOrigin.class, location);
+        } catch (IOException e) {
+            throw FileStorage.createError("read", location, e);
+        }
+    }
+
+    /** Returns the marker's location. */
+    private String writeMarker(String key, DatabaseOrigin origin) {
+        String location = getDirectory(origin.location()) + "/" + key + "." + UUID.randomUUID();
+        byte[] bytes = LedgerFormat.encode(origin).getBytes(UTF_8);
+        try (OutputFile file = storage.createFile(location)) {
+            file.write(bytes, 0, bytes.length);
+            file.finish();
+        }
+        return location;
+    }
+
+    /** Throws during an outage. It returns empty if the access is denied, or if a kill has left the marker incomplete. */
+    private static <T> Optional<T> callUnlessRefused(Supplier<T> request) {
+        try {
+            return Optional.of(request.get());
+        } catch (BobbinException e) {
+            if (e.getFailure().hasCode(ConnectorErrorCode.STORAGE_ERROR)
+                    && e.getFailure().retryable()
+                    && !StorageErrors.isAccessDenied(e)) {
+                throw e;
+            }
+            LOG.warn("Ignoring an origin marker: {}", e.getMessage());
+            return Optional.empty();
+        }
+    }
+}
