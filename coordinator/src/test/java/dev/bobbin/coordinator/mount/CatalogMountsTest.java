@@ -75,6 +75,7 @@ class CatalogMountsTest {
         String entry = "server:/export %s nfs".formatted(mountPoint.toRealPath());
         DeclaredMounts mounts = new DeclaredMounts(
                 Files.writeString(dataDirectory.resolve("fstab"), entry),
+                dataDirectory,
                 Files.createFile(dataDirectory.resolve("mounts")));
         Configuration configuration = Configuration.of(Map.of(
                 "node.host", "127.0.0.1",

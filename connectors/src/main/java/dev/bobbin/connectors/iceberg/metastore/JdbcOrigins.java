@@ -20,7 +20,10 @@ final class JdbcOrigins {
     private final String uri;
     private final String location;
     private final OriginMarkers markers;
-    private volatile boolean isRecorded;
+    private volatile boolean isWriteDenied;
+
+    /** Whether an outage has failed the search for markers. Only a deletion of files repeats it, so that commits do not wait. */
+    private volatile boolean hasSearchFailed;
 
     JdbcOrigins(JdbcDatabase database, String catalog, String uri, String location, OriginMarkers markers) {
         this.markers = markers;
@@ -30,18 +33,16 @@ final class JdbcOrigins {
         this.location = location;
     }
 
-    /** The first write stores the origin, so that a reader needs no right to change the database. */
+    /** Only a write stores the origin, so that a reader needs no right to change the database. Each one replaces a deleted or outdated row. */
     void recordOrigin() {
-        if (!isRecorded) {
-            try {
-                isRecorded = callIfPermitted(this::storeOrigin).orElse(true);
-            } catch (BobbinException e) {
-                LOG.warn(
-                        "Deferring the origin of catalog {} to its next deletion of files: {}",
-                        catalog,
-                        e.getMessage());
-                isRecorded = true;
-            }
+        if (isWriteDenied || (hasSearchFailed && isOriginUnknown())) {
+            return;
+        }
+        try {
+            isWriteDenied = callIfPermitted(this::storeOrigin).isEmpty();
+        } catch (BobbinException e) {
+            LOG.warn("Deferring the origin of catalog {} to its next deletion of files: {}", catalog, e.getMessage());
+            hasSearchFailed = true;
         }
     }
 
@@ -52,10 +53,14 @@ final class JdbcOrigins {
 
     /** Returns the origin of the database of which this one is a copy. */
     Optional<DatabaseOrigin> findOriginal() {
-        if (findReadableOrigin().equals(Optional.of(DatabaseOrigin.UNKNOWN))) {
+        if (isOriginUnknown()) {
             var _ = callIfPermitted(this::storeOrigin);
         }
         return findKnownOrigin().filter(stored -> !stored.matches(readCurrentOrigin()));
+    }
+
+    private boolean isOriginUnknown() {
+        return findReadableOrigin().equals(Optional.of(DatabaseOrigin.UNKNOWN));
     }
 
     private Optional<DatabaseOrigin> findKnownOrigin() {
@@ -96,21 +101,18 @@ final class JdbcOrigins {
                 location);
     }
 
-    /** Returns false in a copy, which keeps the original's row until an operator deletes it. */
-    private synchronized boolean storeOrigin() {
+    /** Returns whether the row has changed. A copy keeps the original's row until an operator deletes it. */
+    private boolean storeOrigin() {
         if (!database.hasColumn(DatabaseOrigin.TABLE, "location")) {
             createTable();
         }
         DatabaseOrigin current = readCurrentOrigin();
         DatabaseOrigin stored = findStoredOrigin().orElse(null);
         if (DatabaseOrigin.UNKNOWN.equals(stored)) {
-            DatabaseOrigin original = markers.findOrMarkOriginal(current);
-            return writeRow(original) && original.equals(current);
+            return writeRow(markers.findOrMarkOriginal(current));
         }
-        if (stored != null && (stored.equals(current) || !stored.matches(current))) {
-            return stored.equals(current);
-        }
-        return writeRow(current);
+        boolean isOutdated = stored == null || (!stored.equals(current) && stored.matches(current));
+        return isOutdated && writeRow(current);
     }
 
     /** Each existing catalog gets {@link DatabaseOrigin#UNKNOWN}, since a missing row means that an operator has declared the original. */

@@ -64,6 +64,14 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
+    void theNextCommitReplacesADeletedRow() throws Exception {
+        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
+        first.createSchema("later");
+
+        assertDropKeepsFiles(connectToCopy("other"));
+    }
+
+    @Test
     void aCloneWithAnotherLocationKeepsTheOriginalsFiles() throws IOException {
         assertDropKeepsFiles(connectToClone("other"));
     }
