@@ -1,18 +1,13 @@
 package dev.bobbin.connectors.iceberg;
 
-import dev.bobbin.connectors.iceberg.metastore.TableFiles;
-import dev.bobbin.connectors.storage.ParallelLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.avro.AvroIterable;
 import org.apache.iceberg.io.FileIO;
@@ -48,18 +43,5 @@ public final class ManifestEntries {
             throw new UncheckedIOException(e);
         }
         return snapshotIds;
-    }
-
-    /** Returns the IDs of the snapshots that have added the files of {@code table}, expired ones included. */
-    public static Set<Long> readAddingSnapshotIds(TableMetadata table, FileIO io) {
-        return ParallelLoader.loadAll(
-                        TableFiles.listManifests(
-                                table, io, location -> io.newInputFile(location).exists()),
-                        manifest -> io.newInputFile(manifest.path()).exists()
-                                ? Set.copyOf(readSnapshotIds(manifest, io).values())
-                                : Set.<Long>of())
-                .stream()
-                .flatMap(Set::stream)
-                .collect(Collectors.toSet());
     }
 }

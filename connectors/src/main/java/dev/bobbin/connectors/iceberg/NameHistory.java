@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.mapping.MappedFields;
 
 /**
@@ -44,11 +43,9 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
     }
 
     /** Returns the history of {@link #of} in the form that can be stored, which has the IDs of the expired snapshots. */
-    public static NameHistory readStorableHistory(TableMetadata table, FileIO io) {
+    public static NameHistory readStorableHistory(TableMetadata table, Supplier<Set<Long>> addingSnapshotIds) {
         NameHistory stored = parseProperties(table);
-        return of(table).equals(stored)
-                ? stored
-                : addReversals(table, () -> ManifestEntries.readAddingSnapshotIds(table, io));
+        return of(table).equals(stored) ? stored : addReversals(table, addingSnapshotIds);
     }
 
     private static NameHistory addReversals(TableMetadata table, Supplier<Set<Long>> addingSnapshotIds) {
@@ -104,13 +101,6 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
                 .sorted()
                 .map(id -> Long.toString(id, Character.MAX_RADIX))
                 .collect(Collectors.joining(","));
-    }
-
-    /** Returns {@code changed} with properties for the reversals that only the snapshots and schema of {@code base} show. */
-    public static TableMetadata recordReversals(TableMetadata base, TableMetadata changed, FileIO io) {
-        Map<String, String> properties = new HashMap<>();
-        readStorableHistory(base, io).addMovedNames(base, List.of(), properties);
-        return TableMetadata.buildFrom(changed).setProperties(properties).build();
     }
 
     private static NameHistory parseProperties(TableMetadata table) {

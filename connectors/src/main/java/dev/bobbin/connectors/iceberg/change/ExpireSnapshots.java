@@ -1,6 +1,5 @@
 package dev.bobbin.connectors.iceberg.change;
 
-import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
 import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
@@ -8,6 +7,7 @@ import dev.bobbin.connectors.iceberg.deletion.UnfinishedExpiries;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.NamedTable;
+import dev.bobbin.connectors.iceberg.schema.NameChanges;
 import dev.bobbin.connectors.storage.FileStorage;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +43,7 @@ public record ExpireSnapshots(TableIdentity table, String metadataLocation, long
                         base,
                         new UnfinishedExpiries(base, attempt.newFiles())
                                 .addExpiry(
-                                        NameHistory.recordReversals(base, expired, attempt.newFiles()),
+                                        NameChanges.recordReversals(base, expired, attempt.newFiles()),
                                         attempt.key(),
                                         metadataLocation));
     }

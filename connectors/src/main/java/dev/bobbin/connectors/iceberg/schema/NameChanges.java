@@ -5,12 +5,16 @@ import dev.bobbin.connectors.iceberg.ManifestEntries;
 import dev.bobbin.connectors.iceberg.MappedName;
 import dev.bobbin.connectors.iceberg.MovedName;
 import dev.bobbin.connectors.iceberg.NameHistory;
+import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.connectors.storage.ParallelLoader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -40,18 +44,26 @@ public final class NameChanges {
         if (json == null) {
             return changed;
         }
-        NameHistory history = NameHistory.readStorableHistory(base, io);
+        NameHistory history = NameHistory.readStorableHistory(base, () -> readAddingSnapshotIds(base, io));
         Map<String, String> properties = new HashMap<>();
         NameChanges changes = new NameChanges(
                 base.schema(),
                 Suppliers.memoize(() -> base.formatVersion() == 1
-                        ? history.addSnapshotGroup(base, ManifestEntries.readAddingSnapshotIds(base, io), properties)
+                        ? history.addSnapshotGroup(base, readAddingSnapshotIds(base, io), properties)
                         : base.lastSequenceNumber()));
         changes.collectNames(
                 NameMappingParser.fromJson(json).asMappedFields(),
                 changed.schema().asStruct());
         changes.addedNames.forEach(name -> name.addProperty(base, properties));
         history.addMovedNames(base, changes.movedNames, properties);
+        return TableMetadata.buildFrom(changed).setProperties(properties).build();
+    }
+
+    /** Returns {@code changed} with properties for the reversals that only the snapshots and schema of {@code base} show. */
+    public static TableMetadata recordReversals(TableMetadata base, TableMetadata changed, FileIO io) {
+        Map<String, String> properties = new HashMap<>();
+        NameHistory.readStorableHistory(base, () -> readAddingSnapshotIds(base, io))
+                .addMovedNames(base, List.of(), properties);
         return TableMetadata.buildFrom(changed).setProperties(properties).build();
     }
 
@@ -84,5 +96,19 @@ public final class NameChanges {
         if (moves.isEmpty()) {
             addedNames.add(new MappedName(field.fieldId(), field.name(), lastSequenceNumber.get()));
         }
+    }
+
+    /** Returns the IDs of the snapshots that have added the files of {@code table}, expired ones included. */
+    private static Set<Long> readAddingSnapshotIds(TableMetadata table, FileIO io) {
+        return ParallelLoader.loadAll(
+                        TableFiles.listManifests(
+                                table, io, location -> io.newInputFile(location).exists()),
+                        manifest -> io.newInputFile(manifest.path()).exists()
+                                ? Set.copyOf(ManifestEntries.readSnapshotIds(manifest, io)
+                                        .values())
+                                : Set.<Long>of())
+                .stream()
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet());
     }
 }
