@@ -81,6 +81,28 @@ class ResultDurabilityTest {
     }
 
     @Test
+    void resultsMoveBackAfterTheirRepairHasFilledTheOtherNodes() {
+        options.disableResultQuota().spoolNodeCount = 3;
+        options.spoolCapacityBytes = 100 << 20;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        QuerySpec query = QuerySpec.of(StageSpec.of(0, 7, List.of(), 10).withOutputBytes(1 << 20));
+        for (int index = 0; index < 14; index++) {
+            cluster.runUntilDone(cluster.submit(query));
+        }
+        cluster.spoolNodes.getFirst().crash(false);
+        cluster.events.runFor(10_000);
+        cluster.spoolNodes.getFirst().start();
+
+        cluster.events.runFor(30_000);
+
+        assertThat(cluster.spoolNodes).allMatch(node -> node.usedBytes < 0.85 * node.capacityBytes);
+        assertThat(cluster.isFullyReplicated()).isTrue();
+        List<SavedObject> results = cluster.getWinners();
+        cluster.events.runFor(30_000);
+        assertThat(cluster.getWinners()).hasSize(98).isEqualTo(results);
+    }
+
+    @Test
     void newLeaderIgnoresTheHalfOpenConnectionsOfEarlierIncarnations() {
         options.spoolNodeCount = 2;
         SimulatedCluster cluster = SimulatedCluster.start(options);

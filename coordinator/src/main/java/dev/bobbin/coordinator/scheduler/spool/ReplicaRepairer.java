@@ -12,6 +12,7 @@ import dev.bobbin.spool.SpoolControlMessage.CopyObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores the second replica of needed objects, moves replicas off draining nodes and shared racks, and passes
+ * Restores the second replica of needed objects, moves replicas off draining nodes, full nodes and shared racks, and passes
  * objects without a reachable replica to {@link AbsentObjects}.
  */
 final class ReplicaRepairer {
@@ -34,6 +35,9 @@ final class ReplicaRepairer {
     private static final long UNBUDGETED_OBJECT_BYTES = 64 << 10;
 
     private static final long MIN_SCAN_INTERVAL_MILLIS = 500;
+
+    /** Lets the sources of the previous moves delete their replicas and report their space. */
+    private static final long BALANCE_INTERVAL_MILLIS = 3000;
 
     private final LeaderContext context;
     private final SpoolNodes nodes;
@@ -48,12 +52,16 @@ final class ReplicaRepairer {
     private final Set<AttemptId> finishedRepairs = new HashSet<>();
     private final RepairTargets targets;
 
+    /** The node that each object of the last round of moves leaves. */
+    private final Map<AttemptId, RemoteSpoolNode> moveSources = new HashMap<>();
+
     /** The draining nodes on which the last scan found no needed replica. */
     private final Set<RemoteSpoolNode> emptiedNodes = new HashSet<>();
 
     private boolean scanNeeded = true;
 
     private long lastScanMillis;
+    private long nextBalanceMillis = Long.MIN_VALUE;
 
     /** The space that the present scan can still give to repairs. */
     private long remainingBudgetBytes;
@@ -116,6 +124,7 @@ final class ReplicaRepairer {
      * conditions that change without an event, such as a rack's free space.
      */
     void scanIfNeeded(LongSupplier budgetBytes) {
+        balanceSpaceIfIdle();
         if (context.getMillis() - lastScanMillis
                 < (scanNeeded ? MIN_SCAN_INTERVAL_MILLIS : context.getSettings().inventoryIntervalMillis())) {
             return;
@@ -142,6 +151,32 @@ final class ReplicaRepairer {
         startRepairs();
     }
 
+    /** Only results are moved. The output of a running query is repaired within a budget, and is soon deleted. */
+    private void balanceSpaceIfIdle() {
+        if (!repairTargets.isEmpty() || context.getMillis() < nextBalanceMillis) {
+            return;
+        }
+        nextBalanceMillis = context.getMillis() + BALANCE_INTERVAL_MILLIS;
+        moveSources.clear();
+        SpaceBalancer balancer = new SpaceBalancer(nodes);
+        if (!balancer.isUnbalanced()) {
+            return;
+        }
+        List<SavedObject> results = context.getState().getQueries().stream()
+                .filter(Query::hasEnded)
+                .flatMap(ReplicaRepairer::streamNeededObjects)
+                .filter(result -> !result.replicas().isEmpty() && !isUnderReplicated(result))
+                .sorted(Comparator.comparingLong(SavedObject::sizeBytes).reversed())
+                .toList();
+        for (SavedObject result : results) {
+            balancer.planMove(result, node -> !targets.isFull(node) && !targets.isAvoided(node))
+                    .ifPresent(move -> {
+                        moveSources.put(result.attemptId(), move.source());
+                        startRepair(result, move.target());
+                    });
+        }
+    }
+
     void onRepairFinished(RemoteSpoolNode target, AttemptId objectId, boolean copied) {
         Optional<SavedObject> winner = context.getState().findWinner(objectId);
         if (targets.removeOverdueCopy(target, objectId)
@@ -163,6 +198,8 @@ final class ReplicaRepairer {
             context.getLog().appendDeferred(added, () -> {
                 repairTargets.remove(objectId);
                 finishedRepairs.remove(objectId);
+                nextBalanceMillis = context.getMillis() + BALANCE_INTERVAL_MILLIS;
+                Optional.ofNullable(moveSources.remove(objectId)).ifPresent(RemoteSpoolNode::scheduleEarlyInventory);
             });
         } else {
             repairTargets.remove(objectId);
@@ -235,7 +272,7 @@ final class ReplicaRepairer {
                 .toList();
     }
 
-    /** If the object has two replicas, returns the node of one that is unreachable, draining or on the other's rack. */
+    /** If the object has two replicas, returns the node of one that is unreachable, draining, on the other's rack or full. */
     private @Nullable String selectReplacedNodeId(SavedObject winner) {
         if (winner.replicas().size() < ClusterState.REPLICA_COUNT) {
             return null;
@@ -247,6 +284,8 @@ final class ReplicaRepairer {
                 .findFirst()
                 .or(() -> holders.stream().filter(nodes::isDraining).findFirst())
                 .or(() -> Optional.of(holders.getLast()).filter(_ -> shouldSeparateRacks(winner)))
+                .or(() ->
+                        Optional.ofNullable(moveSources.get(winner.attemptId())).filter(holders::contains))
                 .map(RemoteSpoolNode::getId)
                 .orElse(null);
     }
