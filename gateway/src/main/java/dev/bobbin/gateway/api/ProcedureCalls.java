@@ -47,6 +47,16 @@ public final class ProcedureCalls {
         }
     }
 
+    /** Gives a call of {@code kill_query} the present ID of a target that has left the queue, so that it waits for that cluster's leader. */
+    ClientStatement resolveKillTarget(ClientStatement statement) {
+        return RuntimeProcedure.KILL_QUERY
+                .findQueryId(statement.sql(), statement.session().preparedStatements())
+                .flatMap(target -> queries.findClusterQueryId(target)
+                        .map(id -> statement.sql().replace(target.value(), id.value())))
+                .map(sql -> new ClientStatement(sql, statement.baseUri(), statement.headers(), statement.session()))
+                .orElse(statement);
+    }
+
     /**
      * The target's cluster normally runs the call. The gateway does it if the target waits in the gateway, or if the cluster
      * refuses the call, because a kill is most needed when a queue is full.

@@ -160,7 +160,7 @@ public final class QueryApi {
         return cluster.isPresent() ? request.sendTo(cluster.get(), target) : createNotFoundReply(target);
     }
 
-    private Optional<QueryId> findClusterQueryId(QueryId queryId) {
+    Optional<QueryId> findClusterQueryId(QueryId queryId) {
         return queryId.getClusterId().equals(ClusterDefinition.GATEWAY_ID)
                 ? queue.findOutcome(queryId).map(QueueOutcome::clusterQueryId)
                 : Optional.empty();

@@ -190,13 +190,14 @@ public final class StatementProxy {
         long arrivalNanoTime = System.nanoTime();
         while (true) {
             try {
-                DispatchResult result = attemptDispatch(statement, arrivalNanoTime);
+                ClientStatement resolved = procedures.resolveKillTarget(statement);
+                DispatchResult result = attemptDispatch(resolved, arrivalNanoTime);
                 if (result instanceof DispatchResult.Answered answered) {
                     return relay(answered.reply());
                 }
                 if (result instanceof DispatchResult.Deferred deferred
                         && (!deferred.outage() || queueDeadline.hasPassed() || submissionMemory.hasWaiters())) {
-                    return queue.enqueue(statement, deferred.reason());
+                    return queue.enqueue(resolved, deferred.reason());
                 }
             } catch (StoreUnavailableException e) {
                 if (finalDeadline.hasPassed()) {

@@ -187,6 +187,24 @@ class GatewayQueueTest {
     }
 
     @Test
+    void aKillByTheIdInTheQueueWaitsForTheLeaderOfItsTarget() {
+        start(Map.of());
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        JsonNode queued = client.post("wait");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        Await.until(() -> getId(client.poll(queued)).endsWith("_c1"));
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        String call = "CALL system.runtime.kill_query('%s', 'message')";
+        JsonNode kill = client.post(call.formatted(getId(queued)));
+        deployment.clusters.getFirst().setLeader(1);
+
+        JsonNode last = client.finish(kill);
+        assertThat(last.has("error")).isFalse();
+        assertThat(deployment.getQuery(last).sql).isEqualTo(call.formatted(getId(client.poll(queued))));
+    }
+
+    @Test
     void limitsUserAcrossClustersAndGateways() {
         start(Map.of());
         limitUsersToOneQuery();
