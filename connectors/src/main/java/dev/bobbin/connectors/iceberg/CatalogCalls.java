@@ -4,10 +4,10 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.storage.OutageRetry;
+import dev.bobbin.connectors.storage.StorageErrors;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.Failure;
-import java.nio.file.AccessDeniedException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -71,7 +71,7 @@ public record CatalogCalls(String catalog, List<String> secrets, OutageRetry ret
 
     /** Returns whether a repetition would fail too, until an operator acts. */
     public static boolean isPermanent(BobbinException failure) {
-        return !failure.getFailure().retryable() || failure.getCause() instanceof AccessDeniedException;
+        return !failure.getFailure().retryable() || StorageErrors.isAccessDenied(failure);
     }
 
     /** The storage reports its own failures by name, so Avro fails only on the bytes that it is given. */

@@ -128,12 +128,16 @@ public final class LocalStorage implements FileStorage {
 
     @Override
     public void deleteFiles(List<String> locations) {
+        BobbinException firstError = null;
         for (String location : locations) {
             try {
                 Files.deleteIfExists(toPath(location));
             } catch (IOException e) {
-                throw FileStorage.createError("remove", location, e);
+                firstError = firstError != null ? firstError : FileStorage.createError("remove", location, e);
             }
+        }
+        if (firstError != null) {
+            throw firstError;
         }
     }
 

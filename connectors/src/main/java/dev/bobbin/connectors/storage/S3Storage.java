@@ -35,6 +35,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
@@ -190,14 +191,19 @@ public final class S3Storage implements FileStorage {
 
     @Override
     public void deleteFiles(List<String> locations) {
+        List<BobbinException> refusals = new ArrayList<>();
         locations.stream()
                 .map(ObjectName::parse)
                 .collect(Collectors.groupingBy(ObjectName::bucket))
-                .forEach((bucket, names) ->
-                        Lists.partition(names, MAX_KEYS_PER_DELETE).forEach(group -> deleteObjects(bucket, group)));
+                .forEach((bucket, names) -> Lists.partition(names, MAX_KEYS_PER_DELETE)
+                        .forEach(group -> deleteObjects(bucket, group).ifPresent(refusals::add)));
+        if (!refusals.isEmpty()) {
+            throw refusals.getFirst();
+        }
     }
 
-    private void deleteObjects(String bucket, List<ObjectName> names) {
+    /** Returns the error of the first key that the server has refused. It throws if the whole request fails. */
+    private Optional<BobbinException> deleteObjects(String bucket, List<ObjectName> names) {
         List<ObjectIdentifier> objects = names.stream()
                 .map(name -> ObjectIdentifier.builder().key(name.key()).build())
                 .toList();
@@ -205,9 +211,14 @@ public final class S3Storage implements FileStorage {
             DeleteObjectsResponse response = client.get()
                     .deleteObjects(request -> request.bucket(bucket)
                             .delete(delete -> delete.objects(objects).quiet(true)));
-            if (!response.errors().isEmpty()) {
-                throw SdkException.create(response.errors().getFirst().toString(), null);
-            }
+            return response.errors().stream()
+                    .findFirst()
+                    .map(error -> S3Exception.builder()
+                            .message(error.toString())
+                            .statusCode(
+                                    "AccessDenied".equals(error.code()) ? HttpStatusCode.FORBIDDEN : HttpStatusCode.OK)
+                            .build())
+                    .map(error -> FileStorage.createError("remove objects from", "s3://" + bucket, error));
         } catch (SdkException e) {
             throw FileStorage.createError("remove objects from", "s3://" + bucket, e);
         }

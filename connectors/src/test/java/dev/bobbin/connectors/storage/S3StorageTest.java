@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +54,29 @@ class S3StorageTest {
         assertThatThrownBy(() -> listPages(page))
                 .isInstanceOf(BobbinException.class)
                 .hasMessageContaining("s3://lake/t");
+    }
+
+    @Test
+    void aRefusedKeyDoesNotStopTheLaterDeletions() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        String refusal = "<DeleteResult><Error><Key>0</Key><Code>AccessDenied</Code></Error></DeleteResult>";
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    var _ = exchange.getRequestBody().readAllBytes();
+                    respond(exchange, 200, requestCount.incrementAndGet() == 1 ? refusal : "<DeleteResult/>");
+                });
+        server.start();
+        List<String> locations =
+                IntStream.range(0, 1001).mapToObj(index -> "s3://lake/" + index).toList();
+        try {
+            assertThatThrownBy(() -> connect(server, Duration.ZERO).deleteFiles(locations))
+                    .isInstanceOfSatisfying(
+                            BobbinException.class,
+                            e -> assertThat(StorageErrors.isAccessDenied(e)).isTrue());
+            assertThat(requestCount).hasValue(2);
+        } finally {
+            server.stop(0);
+        }
     }
 
     private static Set<String> listPages(String... pages) throws IOException {

@@ -487,10 +487,10 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
             warnings = calls.call(
                     "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage, peers));
         } catch (BobbinException e) {
-            if (!CatalogCalls.isPermanent(e)) {
-                throw e;
-            }
             if (payload.change() instanceof RemoveOrphanFiles) {
+                if (!CatalogCalls.isPermanent(e)) {
+                    throw e;
+                }
                 return new CommitResult.Rejected(e);
             }
             warnings = List.of(

@@ -52,6 +52,7 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -257,24 +258,7 @@ class FileOwnershipTest extends CatalogFixture {
 
     @Test
     void deniedDeletionsFailADropOnlyBeforeItsCommit() throws IOException {
-        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
-            if (method.getName().matches("delete.*|cleanDirectory")) {
-                throw FileStorage.createError("remove", "file", new AccessDeniedException("file"));
-            }
-            try {
-                return method.invoke(new LocalStorage(), arguments);
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
-        });
-        Lakehouse denied = new Lakehouse(new WritableIcebergCatalog(
-                new CatalogCalls("lake", List.of(), new OutageRetry(Duration.ZERO)),
-                this::openMetastore,
-                storage,
-                new FooterCache(),
-                warehouse.toString(),
-                MountChecks.NONE,
-                List::of));
+        Lakehouse denied = connectWithFailingDeletions(new AccessDeniedException("file"));
         assertThatThrownBy(() -> denied.prepareDrop("t")).hasMessageContaining("Failed to remove");
         assertRows("t", 0, 4);
 
@@ -286,6 +270,52 @@ class FileOwnershipTest extends CatalogFixture {
 
         second.catalog().cleanUp(drop.handle(), List.of(), true);
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void failedDeletionsLeaveACommittedExpiryToTheCleanUp() throws IOException {
+        first.execute(first.prepareDelete("t", Expression.TRUE));
+        Write expiry = prepareFullExpiry("t");
+
+        CommitResult result =
+                connectWithFailingDeletions(new IOException("Internal error")).commit(expiry, LEADER);
+
+        assertThat(((CommitResult.Committed) result).warnings())
+                .singleElement()
+                .asString()
+                .contains("Internal error");
+        second.catalog().cleanUp(expiry.handle(), List.of(), true);
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void anUndeletableFileDoesNotKeepTheOtherDataFiles() throws IOException {
+        List<String> locations = new ArrayList<>(List.of(warehouse.toString()));
+        Lakehouse.listFiles(warehouse, ".parquet").forEach(file -> locations.add(file.toString()));
+
+        assertThatThrownBy(() -> new LocalStorage().deleteFiles(locations)).hasMessageContaining("Failed to remove");
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    private Lakehouse connectWithFailingDeletions(IOException cause) {
+        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            if (method.getName().matches("delete.*|cleanDirectory")) {
+                throw FileStorage.createError("remove", "file", cause);
+            }
+            try {
+                return method.invoke(new LocalStorage(), arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+        return new Lakehouse(new WritableIcebergCatalog(
+                new CatalogCalls("lake", List.of(), new OutageRetry(Duration.ZERO)),
+                this::openMetastore,
+                storage,
+                new FooterCache(),
+                warehouse.toString(),
+                MountChecks.NONE,
+                List::of));
     }
 
     private Metastore openMetastore() {
@@ -393,7 +423,10 @@ class FileOwnershipTest extends CatalogFixture {
             Path file = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
             Files.delete(file);
             Path child = Files.createFile(Files.createDirectory(file).resolve("child"));
-            assertThatThrownBy(() -> first.commit(expiry, LEADER)).hasMessageContaining("Failed to remove");
+            assertThat(((CommitResult.Committed) first.commit(expiry, LEADER)).warnings())
+                    .singleElement()
+                    .asString()
+                    .contains("Failed to remove");
             Files.delete(child);
             first.execute(first.prepareRename("t", "u"));
             Files.delete(file);
