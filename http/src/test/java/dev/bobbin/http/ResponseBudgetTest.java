@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +68,17 @@ class ResponseBudgetTest {
         other.release();
         last.release();
         assertThat(budget.openLease("slow").tryResize(20 * MEGABYTE)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("stalled-reader-blocks-large-pages")
+    void spilledResponsesOfManyUsersDelayNoOtherUser() {
+        for (int index = 0; index < 10; index++) {
+            ResponseBudget.Lease lease = budget.openLease("slow" + index);
+            var _ = lease.tryResize(20 * MEGABYTE);
+            lease.releaseHeap();
+        }
+        assertThat(budget.openLease("other").tryResize(20 * MEGABYTE)).isTrue();
     }
 
     @Test
