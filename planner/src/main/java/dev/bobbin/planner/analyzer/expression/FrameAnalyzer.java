@@ -10,6 +10,8 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.TimeType;
+import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.Value;
@@ -77,16 +79,20 @@ public final class FrameAnalyzer {
         if (unit != Unit.RANGE || (start.value() == null && end.value() == null)) {
             return new Result(new Frame(unit, start, end), orderBy);
         }
-        Type type = orderBy.getFirst().expression().type();
+        SortExpression key = orderBy.getFirst().map(value -> toLinearKey(value, node));
+        Type type = key.expression().type();
         for (Bound bound : List.of(start, end)) {
             if (bound.value() != null) {
-                type = ExpressionFactory.getCommonType(type, bound.value().type(), node, "Sort key and RANGE bounds");
+                Type boundType = bound.value().type();
+                type = restoreScale(
+                        ExpressionFactory.getCommonType(type, boundType, node, "Sort key and RANGE bounds"),
+                        type,
+                        boundType);
             }
         }
         Type commonType = type;
         // The operator compares the bounds with the first key. If its cast can round, the exact key decides the order
         // and the peers.
-        SortExpression key = orderBy.getFirst();
         SortExpression compared = key.map(value -> cast(value, commonType));
         boolean canRound = Types.isFloatingPoint(commonType)
                 && !Types.isFloatingPoint(key.expression().type());
@@ -130,7 +136,40 @@ public final class FrameAnalyzer {
                     keyType);
         }
         String operator = key.ascending() == (type == BoundType.PRECEDING) ? Operators.SUBTRACT : Operators.ADD;
-        return new Bound(type, createCall(node, operator, key.expression(), checkOffset(offset, node)));
+        Expression checkedOffset = checkOffset(offset, node);
+        Type resultType =
+                createCall(node, operator, key.expression(), checkedOffset).type();
+        Type exactType = restoreScale(resultType, keyType, offset.type());
+        return new Bound(
+                type,
+                exactType.equals(resultType)
+                        ? createCall(node, operator, toLinearKey(key.expression(), node), checkedOffset)
+                        : createCall(
+                                node, operator, cast(key.expression(), exactType), cast(checkedOffset, exactType)));
+    }
+
+    /** Arithmetic on a time wraps at midnight, so a time becomes a timestamp with the same order. */
+    private static Expression toLinearKey(Expression key, Node node) {
+        if (!(key.type() instanceof TimeType time)) {
+            return key;
+        }
+        Expression normalized = time.withZone()
+                ? createCall(node, Operators.AT_TIME_ZONE, key, ExpressionFactory.createVarchar("UTC"))
+                : key;
+        return cast(
+                cast(normalized, new TimeType(time.precision(), false)), new TimestampType(time.precision(), false));
+    }
+
+    /** A decimal result of 38 digits can drop fractional digits of its operands. The returned type overflows instead of rounding. */
+    private static Type restoreScale(Type result, Type first, Type second) {
+        int scale = Math.max(getScale(first), getScale(second));
+        return result instanceof DecimalType decimal && decimal.scale() < scale
+                ? new DecimalType(DecimalType.MAX_PRECISION, scale)
+                : result;
+    }
+
+    private static int getScale(Type type) {
+        return type instanceof DecimalType decimal ? decimal.scale() : 0;
     }
 
     /** Returns an expression that fails for a negative or null offset. */
