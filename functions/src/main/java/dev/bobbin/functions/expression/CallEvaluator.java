@@ -1,12 +1,15 @@
 package dev.bobbin.functions.expression;
 
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Vector;
+import dev.bobbin.functions.kernel.Errors;
 import dev.bobbin.functions.kernel.Gatherer;
 import dev.bobbin.functions.kernel.Kernel;
 import dev.bobbin.functions.kernel.OutputArrays;
 import dev.bobbin.functions.kernel.RowKernel;
+import dev.bobbin.plan.expression.Expression;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class CallEvaluator implements CompiledExpression {
     private final Kernel kernel;
     private final @Nullable CompiledExpression[] arguments;
+    private final List<Expression> expressions;
+
+    /** Has an element for each argument that has failed after a null one. */
+    private final @Nullable MaskedEvaluator[] maskedArguments;
+
     private final List<LambdaEvaluator> lambdas;
     private final boolean nullPropagating;
     private final Gatherer[] gatherers;
@@ -24,11 +32,14 @@ final class CallEvaluator implements CompiledExpression {
     /** Creates an evaluator. {@code arguments} is null at the index of each lambda. */
     CallEvaluator(
             Kernel kernel,
+            List<Expression> expressions,
             @Nullable CompiledExpression[] arguments,
             List<LambdaEvaluator> lambdas,
             boolean nullPropagating) {
         this.kernel = kernel;
+        this.expressions = expressions;
         this.arguments = arguments;
+        maskedArguments = new MaskedEvaluator[arguments.length];
         this.lambdas = lambdas;
         this.nullPropagating = nullPropagating;
         vectors = new FlatVector[arguments.length];
@@ -54,7 +65,8 @@ final class CallEvaluator implements CompiledExpression {
         for (int i = 0; i < arguments.length; i++) {
             CompiledExpression argument = arguments[i];
             if (argument != null) {
-                vectors[i] = gatherers[i].flatten(argument.evaluate(input));
+                vectors[i] = gatherers[i].flatten(
+                        nulls == null ? argument.evaluate(input) : evaluateAfterNulls(i, argument, input, nulls));
                 boolean[] argumentNulls = vectors[i].nulls();
                 if (nullPropagating && argumentNulls != null) {
                     nulls = nulls == null ? argumentNulls : combineNulls(nulls, argumentNulls, size);
@@ -65,6 +77,23 @@ final class CallEvaluator implements CompiledExpression {
             lambda.setEnclosingInput(input);
         }
         return kernel.apply(vectors, size, nulls);
+    }
+
+    /** As in Trino, an argument does not fail for a row in which an earlier one is null. */
+    private Vector evaluateAfterNulls(int index, CompiledExpression argument, Batch input, boolean[] nulls) {
+        MaskedEvaluator masked = maskedArguments[index];
+        if (masked == null) {
+            try {
+                return argument.evaluate(input);
+            } catch (BobbinException e) {
+                if (!Errors.isCaughtByTry(e)) {
+                    throw e;
+                }
+                masked = new MaskedEvaluator(expressions.get(index), argument);
+                maskedArguments[index] = masked;
+            }
+        }
+        return masked.evaluate(input, nulls);
     }
 
     private boolean[] combineNulls(boolean[] left, boolean[] right, int size) {

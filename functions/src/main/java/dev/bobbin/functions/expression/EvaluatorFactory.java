@@ -287,6 +287,6 @@ final class EvaluatorFactory {
                 context.session(),
                 callSeeds.nextLong(),
                 new CachingDynamicCalls(this)));
-        return new CallEvaluator(kernel, arguments, List.copyOf(lambdas.values()), nullPropagating);
+        return new CallEvaluator(kernel, call.arguments(), arguments, List.copyOf(lambdas.values()), nullPropagating);
     }
 }

@@ -3,6 +3,7 @@ package dev.bobbin.functions.expression;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Vector;
+import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.cast.FromJsonCast;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
@@ -89,7 +90,10 @@ final class SharedProjection implements CompiledProjection {
         return switch (call.name()) {
             case Operators.TRY -> false;
             case Operators.AND, Operators.OR, Operators.CASE, Operators.COALESCE -> argumentIndex == 0;
-            default -> true;
+            default ->
+                argumentIndex == 0
+                        || !FunctionRegistry.isNullPropagating(call.name())
+                        || !CallProperties.needsGuard(call.arguments().get(argumentIndex));
         };
     }
 

@@ -22,6 +22,7 @@ import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
+import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -173,6 +174,8 @@ class ExpressionCompilerTest {
                                         call(Operators.EQUAL, call.arguments().getFirst(), candidate), input, row))
                                 .toList(),
                         true);
+            case String name
+            when FunctionRegistry.isNullPropagating(name) && lazy.stream().anyMatch(Value::isNull) -> Value.NULL;
             default ->
                 ExpressionCompiler.evaluateConstant(
                         new Call(
