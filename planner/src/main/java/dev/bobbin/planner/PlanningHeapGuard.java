@@ -4,7 +4,6 @@ import dev.bobbin.core.config.Units;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -14,11 +13,11 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class PlanningHeapGuard {
     /** Above this fraction of the heap in tenured objects, a collection determines how much of it is live. */
+    private static final double COLLECTION_FRACTION = 0.75;
+
     private static final double MAX_LIVE_FRACTION = 0.7;
     /** G1 frees the garbage that its concurrent marking has found in up to this many further collections. */
     private static final int RECLAIMING_COLLECTION_COUNT = 9;
-    /** From this fraction on, jobs fail without waiting for those collections, since G1 would soon need a full one. */
-    private static final double CRITICAL_FRACTION = 0.8;
     /** A job checks the heap each time it has allocated this fraction of it. A job that allocates less is never failed. */
     private static final double CHECK_INTERVAL_FRACTION = 1.0 / 64;
 
@@ -32,17 +31,15 @@ final class PlanningHeapGuard {
         /** Returns all that the calling thread has ever allocated. */
         long getThreadAllocatedBytes();
 
-        /** Returns the number of collections that have included the young generation. */
-        long getCollectionCount();
-
         /** Blocks until the garbage is identified. Later collections may be needed to free it. */
         void collectGarbage();
+
+        /** Blocks until one more collection of the young generation has run. */
+        void runYoungCollection();
     }
 
     private final Heap heap;
     private final Set<Job> largeJobs = ConcurrentHashMap.newKeySet();
-    /** The collection count at which the requested collection has freed its garbage; empty if none is requested. */
-    private OptionalLong reclaimedCollectionCount = OptionalLong.empty();
 
     PlanningHeapGuard(Heap heap) {
         this.heap = heap;
@@ -53,30 +50,19 @@ final class PlanningHeapGuard {
         return new Job();
     }
 
-    private boolean isFull() {
-        if (heap.getTenuredBytes() > MAX_LIVE_FRACTION * heap.getMaxBytes() && !hasRecentCollection()) {
-            heap.collectGarbage();
-            reclaimedCollectionCount = OptionalLong.of(heap.getCollectionCount() + RECLAIMING_COLLECTION_COUNT);
-        }
-        double tenuredFraction = (double) heap.getTenuredBytes() / heap.getMaxBytes();
-        if (tenuredFraction <= MAX_LIVE_FRACTION) {
-            reclaimedCollectionCount = OptionalLong.empty();
-        }
-        return reclaimedCollectionCount.isPresent()
-                && (tenuredFraction >= CRITICAL_FRACTION
-                        || heap.getCollectionCount() >= reclaimedCollectionCount.getAsLong());
-    }
-
-    /** While no job checks the heap, new garbage can accumulate. */
-    private boolean hasRecentCollection() {
-        return reclaimedCollectionCount.isPresent()
-                && heap.getCollectionCount() < reclaimedCollectionCount.getAsLong() + RECLAIMING_COLLECTION_COUNT;
+    private boolean exceedsFraction(double fraction) {
+        return heap.getTenuredBytes() > fraction * heap.getMaxBytes();
     }
 
     private synchronized void evictIfFull() {
-        if (isFull()) {
-            // The evicted jobs' objects are garbage that only another collection finds.
-            reclaimedCollectionCount = OptionalLong.empty();
+        if (!exceedsFraction(COLLECTION_FRACTION)) {
+            return;
+        }
+        heap.collectGarbage();
+        for (int count = 0; count < RECLAIMING_COLLECTION_COUNT && exceedsFraction(MAX_LIVE_FRACTION); count++) {
+            heap.runYoungCollection();
+        }
+        if (exceedsFraction(MAX_LIVE_FRACTION)) {
             List<Job> candidates =
                     largeJobs.stream().filter(job -> !job.evicted).toList();
             long largestBytes =

@@ -87,11 +87,6 @@ class PlanningMemoryTest {
             heap.allocatedBytes = 780;
             heap.liveBytes = liveBytes;
             heap.garbageBytes = 780 - liveBytes;
-            job.checkHeap();
-
-            heap.allocatedBytes += 100;
-            heap.collectionCount += 9;
-            heap.garbageBytes = 0;
 
             assertThat(catchThrowable(job::checkHeap) != null).isEqualTo(expectsFailure);
         }
@@ -101,7 +96,6 @@ class PlanningMemoryTest {
         long allocatedBytes;
         long liveBytes;
         long garbageBytes;
-        long collectionCount;
         boolean isConcurrent;
 
         @Override
@@ -120,8 +114,8 @@ class PlanningMemoryTest {
         }
 
         @Override
-        public long getCollectionCount() {
-            return collectionCount;
+        public void runYoungCollection() {
+            garbageBytes = Math.max(0, garbageBytes - 50);
         }
 
         @Override
