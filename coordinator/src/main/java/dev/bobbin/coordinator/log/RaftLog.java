@@ -125,7 +125,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         this.epochMillis = epochMillis;
         this.skewMonitor = new ClockSkewMonitor(
                 epochMillis, () -> links.getPeerEpochMillis().summaryStatistics());
-        this.proof = new StartupProof(links, members, directory, identity);
+        this.proof = new StartupProof(links, members, directory, identity, epochMillis);
         this.earlyElection = new EarlyElection(links, members);
 
         List<RaftPeer> peers = IntStream.range(0, members.addresses().size())

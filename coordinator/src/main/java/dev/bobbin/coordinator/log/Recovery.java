@@ -11,9 +11,9 @@ record Recovery(long logId, long newLogId, long lastTerm, long lastIndex) {
     private static final long MAX_ID_INCREMENT = 1000;
 
     /** The new ID is the time, so that of two recoveries of one log the later has the higher ID. If the clock is behind, it is random. */
-    static Recovery create(long logId, TermIndex lastEntry) {
-        long newLogId = Math.max(
-                System.currentTimeMillis(), logId + ThreadLocalRandom.current().nextLong(1, MAX_ID_INCREMENT));
+    static Recovery create(long logId, TermIndex lastEntry, long epochMillis) {
+        long newLogId =
+                Math.max(epochMillis, logId + ThreadLocalRandom.current().nextLong(1, MAX_ID_INCREMENT));
         return new Recovery(logId, newLogId, lastEntry.getTerm(), lastEntry.getIndex());
     }
 

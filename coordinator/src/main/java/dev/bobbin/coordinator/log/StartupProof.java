@@ -13,8 +13,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ final class StartupProof {
     private final int memberIndex;
     private final LogDirectory directory;
     private final LogIdentity identity;
+    private final LongSupplier epochMillis;
     private final CountDownLatch opened = new CountDownLatch(1);
     private volatile @Nullable VoteGate gate;
     /** Whether no connected member has a log for which the gate allows a vote. */
@@ -50,12 +54,18 @@ final class StartupProof {
     private volatile boolean logsDiffer;
     private volatile long openedNanos;
 
-    StartupProof(MemberLinks links, Members members, LogDirectory directory, LogIdentity identity) {
+    StartupProof(
+            MemberLinks links,
+            Members members,
+            LogDirectory directory,
+            LogIdentity identity,
+            LongSupplier epochMillis) {
         this.links = links;
         this.peerCount = members.getOtherIndexes().size();
         this.memberIndex = members.selfIndex();
         this.directory = directory;
         this.identity = identity;
+        this.epochMillis = epochMillis;
     }
 
     boolean isProven() {
@@ -232,7 +242,11 @@ final class StartupProof {
         if (!memberMissing || logId == LogIdentity.NONE) {
             return created;
         }
-        Recovery recovery = Recovery.create(logId, created.orElseThrow().lastEntry());
+        OptionalLong earliestMillis = findEarliestEpochMillis(peers.keySet());
+        if (earliestMillis.isEmpty()) {
+            return Optional.empty();
+        }
+        Recovery recovery = Recovery.create(logId, created.orElseThrow().lastEntry(), earliestMillis.getAsLong());
         // In the order of the members, so that the first one decides between two concurrent recoveries.
         for (int index = 0; index <= peerCount; index++) {
             RaftPeerId memberId = Members.getPeerId(index);
@@ -246,6 +260,22 @@ final class StartupProof {
             }
         }
         return created;
+    }
+
+    /** Returns the earliest of the members' clocks, or empty if a peer does not answer. A future ID would outrank those of later logs. */
+    private OptionalLong findEarliestEpochMillis(Set<RaftPeerId> peerIds) {
+        long earliestMillis = epochMillis.getAsLong();
+        for (RaftPeerId peerId : peerIds) {
+            try {
+                RaftMessage.Time time =
+                        links.call(peerId, new RaftMessage.GetTime(), RaftMessage.Time.class, PROBE_TIMEOUT);
+                earliestMillis = Math.min(earliestMillis, time.epochMillis());
+            } catch (IOException e) {
+                LOG.debug("Cannot read the clock of {}: {}", peerId, e.getMessage());
+                return OptionalLong.empty();
+            }
+        }
+        return OptionalLong.of(earliestMillis);
     }
 
     /** Returns whether the peer now has the new ID of {@code recovery}. */

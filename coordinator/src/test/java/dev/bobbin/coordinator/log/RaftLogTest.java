@@ -329,6 +329,25 @@ class RaftLogTest {
     }
 
     @Test
+    void logThatWasRecoveredWithAClockAheadIsReplacedAfterTheClusterIsEmptied() throws IOException {
+        cluster.stop(0, 1, 2);
+        cluster.start(0, 1);
+        cluster.getMember(0).clockOffsetMillis = Duration.ofDays(1).toMillis();
+        requestRecoveries(0, 1);
+        cluster.stop(0, 1);
+        cluster.wipe(1);
+        cluster.wipe(2);
+        cluster.epochMillis = System.currentTimeMillis() + Duration.ofHours(1).toMillis();
+        recoverMembers(1, 2);
+        cluster.commitName("new");
+
+        cluster.start(0);
+        awaitReplacedLog(0, "new");
+
+        assertThat(cluster.getMember(0).getNames()).containsOnly("new");
+    }
+
+    @Test
     void memberThatReturnsAfterARecoveryGivesUpItsDivergedLog() throws IOException {
         cluster.stop(secondFollower);
         cluster.commitName("lost");
@@ -421,6 +440,10 @@ class RaftLogTest {
     /** Starts the members, and runs the recovery command on each in turn. */
     private void recoverMembers(int... indexes) throws IOException {
         cluster.start(indexes);
+        requestRecoveries(indexes);
+    }
+
+    private void requestRecoveries(int... indexes) throws IOException {
         for (int index : indexes) {
             LogDirectory.from(cluster.createConfiguration(index)).requestRecovery();
             waitUntil(
