@@ -55,9 +55,11 @@ public final class Authenticator {
 
     /** @throws ConfigurationException if the configuration would expose the deployment */
     public Authenticator(Configuration configuration) {
+        PasswordVerifier verifier = new PasswordVerifier();
         passwords = configuration.find(GatewayConfig.PASSWORD_FILE).isEmpty()
                 ? null
-                : ReloadingFile.open(GatewayConfig.PASSWORD_FILE, configuration, PasswordFile::new);
+                : ReloadingFile.open(
+                        GatewayConfig.PASSWORD_FILE, configuration, text -> new PasswordFile(text, verifier));
         tokens = configuration.find(GatewayConfig.JWT_KEY_FILE).isEmpty()
                 ? null
                 : ReloadingFile.open(
