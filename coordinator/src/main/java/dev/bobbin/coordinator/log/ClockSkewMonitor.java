@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a leader should hand over because of its wall clock. That clock gives {@code now()}, the limits of retention and,
- * inside the Iceberg library, the times of snapshots. Only one thread may use an instance.
+ * inside the Iceberg library, the times of snapshots.
  */
 final class ClockSkewMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(ClockSkewMonitor.class);
@@ -27,21 +27,28 @@ final class ClockSkewMonitor {
     private final Supplier<LongSummaryStatistics> peerEpochMillis;
     private final Stopwatch sinceAttempt = Stopwatch.createUnstarted();
     private long attemptTerm = -1;
+    private long refusedTerm = -1;
 
     ClockSkewMonitor(LongSupplier epochMillis, Supplier<LongSummaryStatistics> peerEpochMillis) {
         this.epochMillis = epochMillis;
         this.peerEpochMillis = peerEpochMillis;
     }
 
-    /** Returns whether to try a handover now, because both peers agree on a time that is far from this member's. */
-    boolean pollHandover(long term) {
-        LongSummaryStatistics peers = peerEpochMillis.get();
-        if (peers.getCount() < 2 || peers.getMax() - peers.getMin() > MAX_PEER_DIFFERENCE_MILLIS) {
-            return false;
+    /**
+     * Returns whether the entries of {@code term} must be refused from now on, since the clock has become wrong during that term. One of
+     * them could register a statement or permit a commit with the wrong time. Any thread may call this.
+     */
+    synchronized boolean refusesEntries(long term) {
+        if (term != attemptTerm && getSkewMillis() != 0) {
+            refusedTerm = term;
         }
-        long skewMillis = epochMillis.getAsLong() - peers.getMax();
-        if (Math.abs(skewMillis) <= MAX_SKEW_MILLIS
-                || (term == attemptTerm && sinceAttempt.elapsed().compareTo(RETRY_INTERVAL) < 0)) {
+        return term == refusedTerm;
+    }
+
+    /** Returns whether to try a handover now. */
+    synchronized boolean pollHandover(long term) {
+        long skewMillis = getSkewMillis();
+        if (skewMillis == 0 || (term == attemptTerm && sinceAttempt.elapsed().compareTo(RETRY_INTERVAL) < 0)) {
             return false;
         }
         attemptTerm = term;
@@ -51,5 +58,15 @@ final class ClockSkewMonitor {
                 skewMillis,
                 term);
         return true;
+    }
+
+    /** Returns 0 unless both peers agree on a time that is far from this member's. */
+    private long getSkewMillis() {
+        LongSummaryStatistics peers = peerEpochMillis.get();
+        if (peers.getCount() < 2 || peers.getMax() - peers.getMin() > MAX_PEER_DIFFERENCE_MILLIS) {
+            return 0;
+        }
+        long skewMillis = epochMillis.getAsLong() - peers.getMax();
+        return Math.abs(skewMillis) > MAX_SKEW_MILLIS ? skewMillis : 0;
     }
 }

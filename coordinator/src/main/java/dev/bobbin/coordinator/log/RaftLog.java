@@ -226,6 +226,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     /** {@code LogWriter} has verified that each record of {@code entry} can be decoded. */
     @Override
     public void append(LogEntry entry) {
+        if (skewMonitor.refusesEntries(entry.term())) {
+            roleExecutor.execute(() -> abandonTerm(entry.term()));
+            return;
+        }
         Message message =
                 new LogStateMachine.EntryMessage(entry, UnsafeByteOperations.unsafeWrap(RecordCodec.encode(entry)));
         var _ = submitMessage(message).whenComplete((reply, thrown) -> {
@@ -306,6 +310,9 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
         long term = info.getCurrentTerm();
         boolean leading = info.isLeaderReady() && info.getCurrentTerm() == term;
+        if (leading && term == leadingTerm && skewMonitor.refusesEntries(term)) {
+            abandonedTerm = Math.max(abandonedTerm, term);
+        }
         if (leading && skewMonitor.pollHandover(term) && handOverToEqualPeer()) {
             leading = false;
         }

@@ -139,9 +139,16 @@ class RaftLogTest {
         Member leader = cluster.commitName("second");
 
         leader.clockOffsetMillis = offsetMillis;
+        leader.proposeName("skewed");
         waitUntil("the handover", () -> leader.leadingTerm < 0);
 
-        assertThat(cluster.commitName("third").index).isNotEqualTo(leader.index);
+        Member successor = cluster.commitName("third");
+        assertThat(successor.getNames()).doesNotContain("skewed");
+        waitUntil(
+                "another leader",
+                () -> cluster.findLeader()
+                        .filter(member -> member.index != leader.index)
+                        .isPresent());
     }
 
     @Test
