@@ -105,7 +105,9 @@ public final class QueryApi {
         }
         Optional<QuerySummary> summary = queue.findWaiting(queryId).or(() -> history.find(queryId));
         if (summary.isEmpty()) {
-            return reply;
+            // The query may have left the queue since the first look-up.
+            Optional<QueryId> dispatchedId = findClusterQueryId(queryId);
+            return dispatchedId.isPresent() ? getQuery(dispatchedId.get(), principal) : reply;
         }
         principal.requireAccess(queryId, summary.get().user());
         ObjectNode report = history.findReport(queryId)

@@ -14,12 +14,18 @@ import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.store.StoredJson;
+import dev.bobbin.gateway.util.Deadline;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpFields;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -202,6 +208,38 @@ class GatewayQueueTest {
         JsonNode last = client.finish(kill);
         assertThat(last.has("error")).isFalse();
         assertThat(deployment.getQuery(last).sql).isEqualTo(call.formatted(getId(client.poll(queued))));
+    }
+
+    @Test
+    void theApiFindsAQueryWhileItLeavesTheQueue() throws InterruptedException, ExecutionException {
+        start(Map.of());
+        limitUsersToOneQuery();
+        JsonNode running = client.post("pages 1");
+        try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int round = 0; round < 40; round++) {
+                JsonNode queued = client.post("pages 1");
+                List<Future<?>> reads = Stream.<Future<?>>generate(
+                                () -> readers.submit(() -> readUntilDispatched(getId(queued))))
+                        .limit(12)
+                        .toList();
+                client.finish(running);
+                for (Future<?> read : reads) {
+                    read.get();
+                }
+                running = queued;
+            }
+        }
+    }
+
+    /** Fails on any status but 200. */
+    private void readUntilDispatched(String queryId) {
+        Deadline deadline = Deadline.after(Duration.ofSeconds(90));
+        while (client.getJson("/api/v1/queries/" + queryId)
+                .requiredAt("/summary/queryId")
+                .asString()
+                .endsWith("_gateway")) {
+            assertThat(deadline.hasPassed()).isFalse();
+        }
     }
 
     @Test
