@@ -7,4 +7,5 @@
 - **Second fix:** Such a cancel was lost if its gateway stopped during the outage. It is now in the data directory. After an outage, every gateway delays the starts of waiting detached statements by 10 s, so that the others apply their cancels first.
 - **Third fix:** If that gateway stayed down, another started the statement. The cancel now also goes to every cluster's log as a [tombstone](older-store-repeats-detached-write.md). Its key covers the request's slug and user, because the gateway may be unable to authorize it. The gateway that dispatches the statement sends the keys of the authorized cancels with it.
 - **Open:** A cancel that reaches neither the store nor a leader before the statement's registration is only on its gateway's disk, and gets status 503. The other gateways cannot tell that gateway's death from the death of one without a cancel, so they would have to hold every waiting detached statement until it returns.
+- **Cost:** Waiting detached queries start 10 s after an outage of the store.
 - **Test:** `StoreFailureTest`.

@@ -24,4 +24,5 @@
   is such a delay. Likewise, a successor reads the same catalog whether the request was lost, or applied and then undone, and must repeat
   it in the first case. A replacement names only the view's UUID, which a later replacement keeps.
 - **Effect:** No table, row or file is lost. An overwritten view keeps the later text in its version history.
+- **Cost:** None, since nothing changed.
 - **Test:** `RestProtocolLimitTest`, marked as expected to fail.
