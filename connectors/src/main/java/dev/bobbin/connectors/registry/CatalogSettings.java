@@ -68,7 +68,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 CatalogCalls calls = createCalls(JDBC_SECRET_KEYS);
                 FileStorage storage = createStorage();
                 yield new CatalogBackup(
-                        calls.call("connect", createJdbcConnector(storage)),
+                        calls.call("connect", createJdbcConnector(storage, true)),
                         storage,
                         createWarehouse(findRoot(), false),
                         calls);
@@ -132,7 +132,7 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
                 ConnectorsConfig.forCatalog(ConnectorsConfig.LOCATION, name).name(), root, holdsAllTables);
     }
 
-    private Supplier<PointerStore> createJdbcConnector(FileStorage storage) {
+    private Supplier<PointerStore> createJdbcConnector(FileStorage storage, boolean mustExist) {
         String uri = getValue(ConnectorsConfig.CATALOG_URI);
         if (!uri.startsWith("jdbc:postgresql:") && !uri.startsWith(SQLITE_PREFIX)) {
             throw createError(ConnectorsConfig.CATALOG_URI, "a JDBC URL of PostgreSQL or SQLite");
@@ -153,13 +153,22 @@ record CatalogSettings(String name, Configuration configuration, MountChecks mou
         String root = findRoot();
         return () -> {
             mountCheck.run();
+            if (mustExist && !JdbcPointerStore.hasCatalog(registeredName, uri, properties)) {
+                throw new ConfigurationException("The database has no catalog '%s'; check %s and %s"
+                        .formatted(
+                                registeredName,
+                                ConnectorsConfig.forCatalog(ConnectorsConfig.CATALOG_URI, name)
+                                        .name(),
+                                ConnectorsConfig.forCatalog(ConnectorsConfig.JDBC_CATALOG_NAME, name)
+                                        .name()));
+            }
             return new JdbcPointerStore(registeredName, uri, properties, root, storage);
         };
     }
 
     private Catalog createJdbcCatalog(
             FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
-        Supplier<PointerStore> connector = createJdbcConnector(storage);
+        Supplier<PointerStore> connector = createJdbcConnector(storage, false);
         String warehouse = findRoot();
         return new WritableIcebergCatalog(
                 createCalls(JDBC_SECRET_KEYS),

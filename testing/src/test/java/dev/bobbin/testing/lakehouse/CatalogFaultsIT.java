@@ -4,6 +4,7 @@ import static dev.bobbin.testing.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.connectors.ConnectorErrorCode;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +33,8 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A catalog's outage and a table's extreme metadata cost only time. */
 @EnabledIfSystemProperty(
@@ -38,6 +42,9 @@ import org.junit.jupiter.api.io.TempDir;
         matches = ".+",
         disabledReason = "PostgreSQL is installed with Python")
 class CatalogFaultsIT {
+    private static final List<String> SECOND_RELEASE_TABLES =
+            List.of("iceberg_tables", "iceberg_namespace_properties", "bobbin_commits");
+
     @Test
     void aStatementWaitsForADatabaseThatRestarts(@TempDir Path directory, @TempDir Path databaseDirectory)
             throws Exception {
@@ -142,12 +149,7 @@ class CatalogFaultsIT {
             statement.execute("CREATE SCHEMA production; CREATE SCHEMA staging");
             original.execute("CREATE SCHEMA s", session);
             original.execute("CREATE TABLE t AS SELECT 1 x", session);
-            for (String table :
-                    List.of("iceberg_tables", "iceberg_namespace_properties", "bobbin_commits", "bobbin_origins")) {
-                statement.execute(
-                        "CREATE TABLE staging.%1$s (LIKE production.%1$s INCLUDING ALL); INSERT INTO staging.%1$s TABLE production.%1$s"
-                                .formatted(table));
-            }
+            copyTables(statement, true);
 
             copy.execute("DROP TABLE t", session);
             assertThat(original.execute("TABLE t", session).rows()).hasSize(1);
@@ -156,6 +158,77 @@ class CatalogFaultsIT {
             statement.execute("UPDATE production.bobbin_origins SET database_id = '1/2/3'");
             original.execute("DROP TABLE t", session);
             assertThat(directory.resolve("s")).isEmptyDirectory();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyWithRightsOnlyToTheSecondReleasesTablesKeepsTheFiles(
+            boolean dumpHasOrigins,
+            @TempDir Path directory,
+            @TempDir Path copyDirectory,
+            @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement();
+                LocalQueryRunner original = createRunner(database, "production", directory);
+                LocalQueryRunner copy = new LocalQueryRunner(
+                        CatalogLoader.load(createConfiguration(database, "staging", "tester", copyDirectory)))) {
+            Session session = Session.of("test", "lake", "s", 0);
+            statement.execute("CREATE SCHEMA production; CREATE SCHEMA staging");
+            original.execute("CREATE SCHEMA s", session);
+            original.execute("CREATE TABLE t AS SELECT 1 x", session);
+            copyTables(statement, dumpHasOrigins);
+            if (!dumpHasOrigins) {
+                statement.execute("DROP TABLE production.bobbin_origins");
+                original.execute("CREATE SCHEMA upgraded", session);
+            }
+            statement.execute(
+                    "CREATE USER tester; GRANT USAGE ON SCHEMA staging TO tester; SET search_path = staging; GRANT ALL ON %s TO tester"
+                            .formatted(String.join(", ", SECOND_RELEASE_TABLES)));
+
+            copy.execute("DROP TABLE t", session);
+
+            assertThat(original.execute("TABLE t", session).rows()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aBackupNeedsTheCatalogAndRestoresNamesInAnyEncoding(
+            @TempDir Path directory, @TempDir Path backupDirectory, @TempDir Path databaseDirectory) throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                LocalQueryRunner runner = createRunner(database, "public", directory)) {
+            Configuration configuration = createConfiguration(database, "public", "bobbin", directory);
+            assertThatThrownBy(() -> CatalogLoader.createBackup(configuration, "lake"))
+                    .hasMessageContaining("has no catalog 'lake'");
+            assertThat(connection
+                            .getMetaData()
+                            .getTables(null, "public", "%", null)
+                            .next())
+                    .isFalse();
+
+            Session session = Session.of("test", "lake", "s", 0);
+            runner.execute("CREATE SCHEMA s", session);
+            runner.execute("CREATE TABLE \"café\" AS SELECT 1 x", session);
+            CatalogLoader.createBackup(configuration, "lake").copyTo(backupDirectory.resolve("backup"));
+            try (ChildProcess psql = new ChildProcess(
+                    backupDirectory,
+                    Map.of("PGCLIENTENCODING", "LATIN1"),
+                    List.of(
+                            "psql",
+                            "-v",
+                            "ON_ERROR_STOP=1",
+                            "-U",
+                            "bobbin",
+                            "-f",
+                            "backup/catalog-rows.sql",
+                            database.getUrl().substring("jdbc:".length())))) {
+                psql.awaitExit(0);
+            }
+
+            assertThat(runner.execute("TABLE \"café\"", session).rows()).hasSize(1);
         }
     }
 
@@ -174,17 +247,31 @@ class CatalogFaultsIT {
         }
     }
 
+    private static void copyTables(Statement statement, boolean includesOrigins) throws SQLException {
+        for (String table : Iterables.concat(
+                SECOND_RELEASE_TABLES, includesOrigins ? List.of("bobbin_origins") : List.<String>of())) {
+            statement.execute(
+                    "CREATE TABLE staging.%1$s (LIKE production.%1$s INCLUDING ALL); INSERT INTO staging.%1$s TABLE production.%1$s"
+                            .formatted(table));
+        }
+    }
+
     private static LocalQueryRunner createRunner(PostgresServer database, String schema, Path location) {
-        return new LocalQueryRunner(CatalogLoader.load(Configuration.of(Map.of(
+        return new LocalQueryRunner(CatalogLoader.load(createConfiguration(database, schema, "bobbin", location)));
+    }
+
+    private static Configuration createConfiguration(
+            PostgresServer database, String schema, String user, Path location) {
+        return Configuration.of(Map.of(
                 "catalog.lake.type",
                 "iceberg-jdbc",
                 "catalog.lake.uri",
                 database.getUrl() + "?currentSchema=" + schema,
                 "catalog.lake.jdbc.user",
-                "bobbin",
+                user,
                 "catalog.lake.outage-timeout",
                 "2s",
                 "catalog.lake.location",
-                location.toString()))));
+                location.toString()));
     }
 }

@@ -54,7 +54,7 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
     private static final Duration MAX_FOREIGN_WRITE_DURATION = Duration.ofDays(1);
 
     private static final String COPY_REASON =
-            "the catalog's database is a copy, and the original may use them. If the original is retired, or only the catalog's location has changed, delete this catalog's row of the table bobbin_origins";
+            "the catalog's database is a copy whose original may use them, or its user lacks the rights to bobbin_origins. If the original is retired, or only the catalog's location has changed, delete this catalog's row of the table bobbin_origins";
 
     /**
      * Deletes the files of a dropped table. The file at {@code metadataLocation} goes last.
@@ -90,7 +90,9 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         if (others.includesSameTable()
                 || !versions.stream().allMatch(IcebergLocations::allowsDeletion)
                 || (metastore.hasLedger() && versions.stream().anyMatch(version -> isContinuation(version, table)))) {
-            LOG.info("Keeping the files in {}, because a catalog still uses that table", table.location());
+            LOG.warn(
+                    "Keeping the files in {}, because a catalog still has that table or has committed later versions of it",
+                    table.location());
             return;
         }
         boolean isExclusive = ownedDirectory != null && !others.sharesDirectories();
@@ -366,11 +368,21 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
                 .toList();
     }
 
-    /** One version after the last can be a commit that lost to the drop. A second one shows that another catalog has the table. */
-    private static boolean isContinuation(TableMetadata version, TableMetadata last) {
+    /**
+     * One version after the last can be a commit that lost to the drop. A second one shows that another catalog has the table, unless
+     * this catalog wrote them all before a restore of its log.
+     */
+    private boolean isContinuation(TableMetadata version, TableMetadata last) {
         List<String> history = MetadataDirectory.getHistory(version);
         int index = history.indexOf(last.metadataFileLocation());
-        return index >= 0 && index < history.size() - 2;
+        // A metadata log keeps only its latest entries.
+        boolean isDescendant = index >= 0
+                || version.previousFiles().stream()
+                        .allMatch(entry -> entry.timestampMillis() > last.lastUpdatedMillis());
+        List<String> laterLocations = history.subList(index + 1, history.size());
+        return isDescendant
+                && laterLocations.size() > 1
+                && !laterLocations.stream().allMatch(metastore::isOwnVersion);
     }
 
     /**

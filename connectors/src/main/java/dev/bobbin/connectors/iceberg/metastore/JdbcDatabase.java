@@ -15,7 +15,7 @@ import org.apache.iceberg.jdbc.UncheckedInterruptedException;
 import org.apache.iceberg.jdbc.UncheckedSQLException;
 
 /** Runs statements and transactions in the database of a JDBC catalog. */
-final class JdbcDatabase {
+final class JdbcDatabase implements AutoCloseable {
     /** A SQLSTATE of the class 08, so that a statement waits as for any other outage. */
     private static final String CONNECTION_CLOSED_STATE = "08003";
 
@@ -30,6 +30,11 @@ final class JdbcDatabase {
     static boolean hasState(UncheckedSQLException failure, Pattern states) {
         return failure.getCause() instanceof SQLException cause
                 && states.matcher(String.valueOf(cause.getSQLState())).matches();
+    }
+
+    @Override
+    public void close() {
+        connections.close();
     }
 
     boolean isPostgres() {

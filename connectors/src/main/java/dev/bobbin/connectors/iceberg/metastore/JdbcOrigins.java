@@ -39,7 +39,12 @@ final class JdbcOrigins {
             return;
         }
         try {
-            isWriteDenied = callIfPermitted(this::storeOrigin).isEmpty();
+            if (callIfPermitted(this::storeOrigin).isEmpty()) {
+                if (isOriginUnknown()) {
+                    var _ = markers.findOrMarkOriginal(readCurrentOrigin());
+                }
+                isWriteDenied = true;
+            }
         } catch (BobbinException e) {
             LOG.warn("Deferring the origin of catalog {} to its next deletion of files: {}", catalog, e.getMessage());
             hasSearchFailed = true;
@@ -48,32 +53,36 @@ final class JdbcOrigins {
 
     /** A backup that is restored in another database is a copy, like a dump. The backup of a copy remains a copy. */
     DatabaseOrigin getOriginOfBackup() {
-        return findKnownOrigin().orElseGet(this::readCurrentOrigin);
+        return findStoredOrigin()
+                .filter(stored -> !stored.equals(DatabaseOrigin.UNKNOWN))
+                .orElseGet(this::readCurrentOrigin);
     }
 
-    /** Returns the origin of the database of which this one is a copy. */
-    Optional<DatabaseOrigin> findOriginal() {
-        if (isOriginUnknown()) {
-            var _ = callIfPermitted(this::storeOrigin);
+    /** Returns the location of the catalog of which this one may be a copy. With an unreadable row, that may be its own. */
+    Optional<String> findOriginalLocation() {
+        if (isOriginUnknown() && callIfPermitted(this::storeOrigin).isEmpty()) {
+            // The markers in another root are found only through a table there, which may be the dropped one.
+            return findForeignLocation(markers.findOrMarkOriginal(readCurrentOrigin()))
+                    .or(() -> Optional.of(""));
         }
-        return findKnownOrigin().filter(stored -> !stored.matches(readCurrentOrigin()));
+        return callIfPermitted(() -> findStoredOrigin().flatMap(this::findForeignLocation))
+                .orElse(Optional.of(location));
+    }
+
+    /** Returns the location of {@code origin}, unless that is this catalog. */
+    private Optional<String> findForeignLocation(DatabaseOrigin origin) {
+        return origin.matches(readCurrentOrigin()) ? Optional.empty() : Optional.of(origin.location());
     }
 
     private boolean isOriginUnknown() {
-        return findReadableOrigin().equals(Optional.of(DatabaseOrigin.UNKNOWN));
-    }
-
-    private Optional<DatabaseOrigin> findKnownOrigin() {
-        return findReadableOrigin().filter(stored -> !stored.equals(DatabaseOrigin.UNKNOWN));
-    }
-
-    private Optional<DatabaseOrigin> findReadableOrigin() {
-        return callIfPermitted(this::findStoredOrigin).flatMap(stored -> stored);
+        return callIfPermitted(this::findStoredOrigin)
+                .flatMap(stored -> stored)
+                .equals(Optional.of(DatabaseOrigin.UNKNOWN));
     }
 
     private Optional<DatabaseOrigin> findStoredOrigin() {
         if (!database.hasColumn(DatabaseOrigin.TABLE, "location")) {
-            return Optional.empty();
+            return Optional.of(DatabaseOrigin.UNKNOWN);
         }
         return database
                 .queryRows(

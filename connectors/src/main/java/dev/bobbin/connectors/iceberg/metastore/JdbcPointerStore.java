@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.ClientPool;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.jdbc.JdbcCatalog;
@@ -63,6 +64,16 @@ public final class JdbcPointerStore implements PointerStore {
             }
         }
         hasViews = database.hasColumn(TABLES, "iceberg_type");
+    }
+
+    /** Returns whether the database has a row of {@code catalog}. Unlike the constructor, it creates no table. */
+    public static boolean hasCatalog(String catalog, String uri, Map<String, String> properties) {
+        try (JdbcDatabase database = new JdbcDatabase(uri, properties)) {
+            return Stream.of(TABLES, "iceberg_namespace_properties", DatabaseOrigin.TABLE)
+                    .filter(table -> database.hasColumn(table, "catalog_name"))
+                    .map("SELECT 1 FROM %s WHERE catalog_name = ? LIMIT 1"::formatted)
+                    .anyMatch(sql -> !database.queryRows(sql, catalog).isEmpty());
+        }
     }
 
     @Override
@@ -146,7 +157,7 @@ public final class JdbcPointerStore implements PointerStore {
 
     @Override
     public Optional<String> findOriginalLocation() {
-        return origins.findOriginal().map(DatabaseOrigin::location);
+        return origins.findOriginalLocation();
     }
 
     @Override

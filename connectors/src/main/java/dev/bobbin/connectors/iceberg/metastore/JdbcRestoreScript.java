@@ -24,6 +24,10 @@ record JdbcRestoreScript(
         List<List<String>> schemaProperties) {
     private static final String FILE_NAME = "catalog-rows.sql";
 
+    /** PostgreSQL nests comments, so it runs the statements. For SQLite the whole line is comments. */
+    private static final String POSTGRES_SETTINGS =
+            "/* /* PostgreSQL only */ -- */ SET client_encoding = 'UTF8'; SET standard_conforming_strings = on;\n";
+
     void write(Path directory) {
         StringBuilder script =
                 new StringBuilder("""
@@ -55,7 +59,7 @@ record JdbcRestoreScript(
                             Stream.of(pointer.name().schema(), pointer.name().name(), pointer.metadataLocation()),
                             hasViews ? Stream.of(pointer.kind().name()) : Stream.empty())));
         }
-        byte[] bytes = script.append("COMMIT;\n").toString().getBytes(UTF_8);
+        byte[] bytes = (POSTGRES_SETTINGS + script + "COMMIT;\n").getBytes(UTF_8);
         try (OutputFile file =
                 new LocalStorage().createFile(directory.resolve(FILE_NAME).toString())) {
             file.write(bytes, 0, bytes.length);

@@ -53,6 +53,11 @@ public interface Metastore {
         return false;
     }
 
+    /** Returns whether the name of the file at {@code metadataLocation} proves that no other catalog has written it. */
+    default boolean isOwnVersion(String metadataLocation) {
+        return false;
+    }
+
     /** Returns the directory of a new table. */
     String chooseLocation(String key, QualifiedName name, Schema schema);
 

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
@@ -16,6 +17,7 @@ import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A metastore whose client writes the metadata files, and then swaps a pointer to them. */
 public final class PointerMetastore implements Metastore {
+
+    /** The length of a UUID's last group. */
+    private static final int WRITER_TAG_LENGTH = 12;
 
     private static final int MAX_DIRECTORY_NAME_LENGTH = 100;
     private static final CharMatcher UNSAFE_CHARACTERS =
@@ -152,6 +157,21 @@ public final class PointerMetastore implements Metastore {
                 .isPresent();
     }
 
+    @Override
+    public boolean isOwnVersion(String metadataLocation) {
+        return warehouse.holdsAllTables() && metadataLocation.endsWith(getWriterTag() + ".metadata.json");
+    }
+
+    /** A directory has one log, so its hash identifies the catalog. A clone of a database would have the original's tag, so it has none. */
+    private String getWriterTag() {
+        return warehouse.holdsAllTables()
+                ? Hashing.farmHashFingerprint64()
+                        .hashString(warehouse.getRoot(), StandardCharsets.UTF_8)
+                        .toString()
+                        .substring(0, WRITER_TAG_LENGTH)
+                : "";
+    }
+
     /** The key makes the directory unique, so a dropped or renamed table never shares it with a later one. */
     @Override
     public String chooseLocation(String key, QualifiedName name, Schema schema) {
@@ -260,7 +280,7 @@ public final class PointerMetastore implements Metastore {
         };
     }
 
-    private static SwapPointer writeTable(Update.PutTable put, FileIO newFiles) {
+    private SwapPointer writeTable(Update.PutTable put, FileIO newFiles) {
         Pointer base = put.base() == null ? null : toPointer(put.name(), put.base());
         String location = IcebergLocations.getMetadataDirectory(put.updated()) + "/" + createFileName(base);
         TableMetadataParser.write(put.updated(), newFiles.newOutputFile(location));
@@ -278,12 +298,17 @@ public final class PointerMetastore implements Metastore {
         return new SwapPointer(base, new Pointer(put.name(), Kind.VIEW, location));
     }
 
-    /** Follows the convention of other engines, in which a name starts with the number of the version. */
-    private static String createFileName(@Nullable Pointer base) {
+    /** Follows the convention of other engines, in which a name has the number of the version and a UUID. That ends with the writer's tag. */
+    private String createFileName(@Nullable Pointer base) {
         Integer baseVersion =
                 base == null ? null : Ints.tryParse(base.metadataLocation().replaceFirst(".*/(\\d+)-[^/]*", "$1"));
+        String uuid = UUID.randomUUID().toString();
+        String tag = getWriterTag();
         return String.format(
-                Locale.ROOT, "%05d-%s.metadata.json", baseVersion == null ? 0 : baseVersion + 1, UUID.randomUUID());
+                Locale.ROOT,
+                "%05d-%s.metadata.json",
+                baseVersion == null ? 0 : baseVersion + 1,
+                uuid.substring(0, uuid.length() - tag.length()) + tag);
     }
 
     private static Pointer toPointer(QualifiedName name, TableMetadata table) {

@@ -85,9 +85,20 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
         }
     }
 
-    /** Returns whether {@code directory} is below this copy's root, and the original's root is not. */
+    /** Returns whether {@code directory} is below this copy's root but not the original's, and the original's root is not below this one. */
     boolean isOwnDirectory(String directory, String originalRoot) {
-        return contains(directory) && (originalRoot.isEmpty() || !contains(originalRoot + "/" + ORIGIN_FILE));
+        return root != null
+                && contains(directory)
+                && (originalRoot.isEmpty()
+                        || !(contains(originalRoot + "/" + ORIGIN_FILE) || isBelowRoot(directory, originalRoot)));
+    }
+
+    /** @param otherRoot need not exist on this machine */
+    private boolean isBelowRoot(String directory, String otherRoot) {
+        return LocalStorage.findPath(otherRoot)
+                        .filter(path -> !Files.exists(path))
+                        .isEmpty()
+                && new Warehouse(keyName, otherRoot, holdsAllTables).contains(directory);
     }
 
     private boolean contains(String location) {

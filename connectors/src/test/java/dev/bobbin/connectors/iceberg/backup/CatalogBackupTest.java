@@ -153,6 +153,26 @@ class CatalogBackupTest {
         assertThat(warehouse).isEmptyDirectory();
     }
 
+    @Test
+    void refusesADatabaseWithoutTheCatalog() {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no database");
+        properties = Map.of("type", type, "uri", properties.get("uri"), "jdbc.catalog-name", "other");
+
+        assertThatThrownBy(this::copyWhile).hasMessageContaining("has no catalog 'other'");
+        assertThat(target).doesNotExist();
+    }
+
+    @Test
+    void copiesACatalogWhoseSchemasWereAllDropped() throws IOException {
+        lake.execute(lake.prepareDrop("t"));
+        lake.execute(lake.prepareDrop(QUOTED_NAME));
+        for (String schema : List.of("s", "empty")) {
+            lake.execute(Write.of(lake.catalog().beginDropSchema(Lakehouse.createKey(), schema, List.of())));
+        }
+
+        assertThat(copyWhile().relationCount()).isZero();
+    }
+
     /** Runs one of {@code jobs} between each read of the catalog and the copy of its files. */
     private CatalogBackup.Summary copyWhile(Runnable... jobs) throws IOException {
         CatalogBackup backup = CatalogLoader.createBackup(

@@ -27,7 +27,7 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"warehouse", "other", "."})
+    @ValueSource(strings = {"warehouse", "other", ".", "warehouse/s"})
     void aCopyKeepsTheOriginalsFiles(String location) throws IOException {
         first.execute(prepareView("v", "TABLE t", SaveMode.FAIL));
         Lakehouse copy = connectToCopy(location);
@@ -51,6 +51,32 @@ class CopiedDatabaseTest extends CatalogFixture {
 
         assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
         assertRows("t", 0, 4);
+    }
+
+    @Test
+    void aCopyWhoseLocationIsALinkIntoTheOriginalsKeepsTheFiles() throws IOException {
+        Files.createSymbolicLink(root.resolve("link"), warehouse.resolve("s"));
+
+        assertDropKeepsFiles(connectToCopy("link"));
+    }
+
+    @Test
+    void aCopyWithoutALocationKeepsTheOriginalsFiles() throws IOException {
+        Path database = Files.copy(root.resolve("catalog.db"), root.resolve("copy.db"));
+
+        assertDropKeepsFiles(Lakehouse.connect(Map.of("type", type, "uri", "jdbc:sqlite:" + database)));
+    }
+
+    @Test
+    void aCopyDeletesItsOwnFilesWithoutAMountOfTheOriginal() throws IOException {
+        Lakehouse copy = connectToCopy("other");
+        copy.execute(copy.prepareDrop("t"));
+        Files.move(warehouse, root.resolve("unmounted"));
+        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+
+        copy.execute(copy.prepareDrop("u"));
+
+        assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
     }
 
     @Test

@@ -54,9 +54,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Comparators;
@@ -174,6 +178,25 @@ class IcebergWriterTest {
             assertThat(ordered)
                     .as(field.toString())
                     .allMatch(value -> order.compare(lower, value) <= 0 && order.compare(value, upper) <= 0);
+        }
+    }
+
+    @Test
+    void refusesATruncatedDecimalBeyondItsPrecisionLikeTheIcebergLibrary() throws IOException {
+        WritePlan plan = beginTable(List.of(new DecimalType(4, 2)), "truncate(c0, 10)");
+        assertThatThrownBy(() -> lake.writeRows(plan, List.of(List.of(Value.of(-9999L)))))
+                .hasMessageContaining("-100.00 is out of range for decimal(4,2)");
+
+        PartitionSpec spec = getLayout(plan, Map.of()).getSpec();
+        DataFile file = DataFiles.builder(spec)
+                .withPath("data.parquet")
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .withPartitionValues(List.of("-100.00"))
+                .build();
+        try (ManifestWriter<DataFile> manifest =
+                ManifestFiles.write(2, spec, new InMemoryOutputFile("manifest.avro"), 1L)) {
+            assertThatThrownBy(() -> manifest.add(file)).hasStackTraceContaining("too large: -100.00");
         }
     }
 
