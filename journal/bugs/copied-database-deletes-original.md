@@ -23,6 +23,6 @@
   them after each failover, and in a second cluster that spells the address differently.
 - **Cost:** One more table, which 0.2.0 ignores and a user without the right to create it goes without, and one hidden file in an upgraded
   warehouse. After a real move of the database, or a restore at another address, files stay until the operator deletes the row. The same
-  holds for an original whose copy was upgraded first with its `location`. A dump whose ledger lacks the marker's key is not recognized.
+  holds for an original whose copy was upgraded first with its `location`.
 - **Test:** `CopiedDatabaseTest`, with two expected failures; `CatalogBackupTest.aRestoreDeletesFilesOnlyInTheOriginalsDatabase`;
   `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles`.

@@ -7,64 +7,79 @@ import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.OutputFile;
+import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.connectors.storage.StorageErrors;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Files in a warehouse that name the first database in which a catalog of an earlier release was upgraded. A dump from before the
- * upgrade has no {@link DatabaseOrigin}, but its ledger shares the random key in a marker's name with that database.
+ * upgrade has no {@link DatabaseOrigin}, but it shares the ledger key in a marker's name with that database, or has a table in that
+ * warehouse and outside its own.
  */
 record OriginMarkers(JdbcDatabase database, String catalog, FileStorage storage) {
     private static final Logger LOG = LoggerFactory.getLogger(OriginMarkers.class);
+    private static final Pattern SCHEME = Pattern.compile("\\w+:/*");
     private static final Pattern MARKER_KEY = Pattern.compile("/([^/.]+)\\.[^/]+$");
 
-    /** Group 1 is the root under which {@link PointerMetastore#chooseLocation} has placed a table. A copy may be configured with another. */
-    private static final Pattern TABLE_ROOT = Pattern.compile("(.+)/\\w+/\\w+-\\w{16,}/metadata/[^/]+");
+    /** Replaces the key in the name of a marker if the ledger is empty. */
+    private static final String MISSING_KEY = "none";
 
     /** Returns the origin in a marker of another database. If there is none, it marks and returns {@code current}. */
     DatabaseOrigin findOrMarkOriginal(DatabaseOrigin current) {
         List<List<String>> oldestKey =
                 database.queryRows("SELECT idempotency_key FROM bobbin_commits ORDER BY committed_at LIMIT 1");
-        if (oldestKey.isEmpty()) {
-            return current;
-        }
-        List<DatabaseOrigin> origins = listRoots(current).stream()
-                .flatMap(root -> listMarkers(root, current).stream())
-                .filter(this::hasKeyInLedger)
-                .flatMap(location -> callUnlessRefused(() -> readMarker(location)).stream())
+        List<String> metadataLocations =
+                database
+                        .queryRows("SELECT metadata_location FROM iceberg_tables WHERE catalog_name = ?", catalog)
+                        .stream()
+                        .map(row -> String.valueOf(row.getFirst()))
+                        .toList();
+        Set<String> externalRoots = listRoots(metadataLocations.stream()
+                        .filter(location -> current.location().isEmpty()
+                                || !IcebergLocations.isInside(location, current.location())))
+                .collect(Collectors.toSet());
+        List<String> roots = Stream.concat(Stream.of(current.location()), listRoots(metadataLocations.stream()))
+                .filter(root -> !root.isEmpty())
+                .distinct()
                 .toList();
+        List<DatabaseOrigin> origins =
+                ParallelLoader.loadAll(roots, root -> Map.entry(root, listMarkers(root, current))).stream()
+                        .flatMap(listing -> listing.getValue().stream()
+                                .filter(location ->
+                                        externalRoots.contains(listing.getKey()) || hasKeyInLedger(location)))
+                        .flatMap(location -> callUnlessRefused(() -> readMarker(location)).stream())
+                        .toList();
         if (origins.isEmpty() && !current.location().isEmpty()) {
-            var _ = callUnlessRefused(() -> writeMarker(oldestKey.getFirst().getFirst(), current));
+            String key =
+                    oldestKey.isEmpty() ? MISSING_KEY : oldestKey.getFirst().getFirst();
+            var _ = callUnlessRefused(() -> writeMarker(key, current));
         }
         return origins.isEmpty() || origins.stream().anyMatch(origin -> origin.matches(current))
                 ? current
                 : origins.getFirst();
     }
 
-    private List<String> listRoots(DatabaseOrigin current) {
-        Stream<String> tableRoots =
-                database
-                        .queryRows("SELECT metadata_location FROM iceberg_tables WHERE catalog_name = ?", catalog)
-                        .stream()
-                        .map(row -> TABLE_ROOT.matcher(String.valueOf(row.getFirst())))
-                        .filter(Matcher::matches)
-                        .map(location -> location.group(1));
-        return Stream.concat(Stream.of(current.location()), tableRoots)
-                .filter(root -> !root.isEmpty())
-                .distinct()
-                .toList();
+    /** Returns the directories above each {@code TABLE/metadata/FILE}, up to the bucket. Any of them may be the original's location. */
+    private static Stream<String> listRoots(Stream<String> metadataLocations) {
+        return metadataLocations.flatMap(location -> Stream.iterate(
+                        location,
+                        path -> !path.isEmpty() && !SCHEME.matcher(path).matches(),
+                        IcebergLocations::getParent)
+                .skip(Warehouse.MIN_PATH_DEPTH));
     }
 
     /** A table's root may be gone for good, as with a deleted bucket, so only an outage of the catalog's own location is awaited. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Warehouse(String keyName, @Nullable String root, boolean holdsAllTables) {
     /** The shortest path of a metadata file below a warehouse is {@code TABLE/metadata/FILE}. */
-    private static final int MIN_PATH_DEPTH = 3;
+    static final int MIN_PATH_DEPTH = 3;
 
     /** The file in a backup that has the root of the catalog that it was taken from. */
     private static final String ORIGIN_FILE = "original-location.txt";

@@ -16,6 +16,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -117,6 +120,47 @@ class CopiedDatabaseTest extends CatalogFixture {
 
         original.execute(original.prepareDrop("t"));
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void aDumpOfTheSecondReleaseKeepsTheFilesWithoutASharedLedgerRow() throws Exception {
+        var _ = upgradeAfterDump();
+        executeUpdate("copy.db", "DELETE FROM bobbin_commits");
+
+        assertDropKeepsFiles(connect(root.resolve("copy.db"), "other"));
+    }
+
+    @Test
+    void aDumpOfTheSecondReleaseKeepsTheTableOfAnotherEngine() throws Exception {
+        first.execute(first.prepareDrop("t"));
+        useCatalogAsOtherEngine(other -> other.buildTable(
+                        TableIdentifier.of("s", "t"),
+                        new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())))
+                .withLocation(warehouse.resolve("spark/s.db/t").toString())
+                .create());
+        executeUpdate("catalog.db", "DELETE FROM bobbin_commits");
+        Lakehouse original = upgradeAfterDump();
+        Lakehouse copy = connect(root.resolve("copy.db"), "other");
+
+        copy.execute(copy.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".metadata.json")).hasSize(1);
+        original.execute(original.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(warehouse, ".metadata.json")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"warehouse", "warehouse/staging"})
+    void anUnrelatedCatalogWithTheSameNameDeletesItsFilesAfterAnUpgrade(String location) throws Exception {
+        var _ = upgradeAfterDump();
+        Lakehouse unrelated = connect(root.resolve("unrelated.db"), location);
+        unrelated.createSchema("s");
+        unrelated.execute(unrelated.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        executeUpdate("unrelated.db", "DROP TABLE bobbin_origins");
+
+        unrelated.execute(unrelated.prepareDrop("u"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
     @Test
