@@ -63,6 +63,10 @@ public final class ChildProcess implements AutoCloseable {
         return new ChildProcess(directory, environment, command);
     }
 
+    public long getPid() {
+        return process.pid();
+    }
+
     public void writeInput(String text) throws IOException {
         process.getOutputStream().write(text.getBytes(UTF_8));
     }

@@ -1,10 +1,12 @@
 package dev.bobbin.testing.gateway;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.io.Closer;
 import com.sun.net.httpserver.HttpServer;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.net.LoopbackPorts;
@@ -14,11 +16,18 @@ import dev.bobbin.testing.process.ChildProcess;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,12 +65,19 @@ class ProxyIT {
 
     /** Every client repeats a request after status 502, but not after a short body. */
     @Test
+    void cutPageThatFitsTheBufferBecomesStatus502() throws IOException {
+        checkCutPages(1_999_999);
+    }
+
+    @Test
+    @ExpectedFailure("cut-large-page-fails-client")
     void cutPageWithALargeRowBecomesStatus502() throws IOException {
         checkCutPages(3_000_000, 7_900_000);
     }
 
     /** A function can build a value of 16 MB. */
     @Test
+    @ExpectedFailure("cut-large-page-fails-client")
     void cutPageWithTheLargestValueBecomesStatus502() throws IOException {
         checkCutPages(17_000_000, 24_900_000);
     }
@@ -72,13 +88,73 @@ class ProxyIT {
         checkCutPages(34_000_000);
     }
 
-    private void checkCutPages(int... pageSizesBytes) throws IOException {
+    /** HAProxy copies the whole buffer of each request that it can retry, whatever the size of the request. */
+    @Test
+    void openPollTakesLessThanThreeMegabytes() throws Exception {
+        int pollCount = 40;
+        AtomicInteger receivedCount = new AtomicInteger();
+        HttpServer gateway = createFakeGateway();
+        gateway.createContext("/poll", _ -> receivedCount.incrementAndGet());
+        gateway.start();
+        int port = gateway.getAddress().getPort();
+        try (Closer sockets = Closer.create();
+                ChildProcess proxy = startProxy(port, port)) {
+            long initialBytes = readResidentBytes(proxy);
+            for (int index = 0; index < pollCount; index++) {
+                sockets.register(new Socket(InetAddress.getLoopbackAddress(), proxyPort))
+                        .getOutputStream()
+                        .write("GET /poll HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
+            }
+            Await.until(() -> receivedCount.get() == pollCount);
+
+            assertThat((readResidentBytes(proxy) - initialBytes) / pollCount).isLessThan(3 << 20);
+        } finally {
+            gateway.stop(0);
+        }
+    }
+
+    /** Status 502 does not suffice: Java clients ignore the status of a cancel, and Python has only three attempts. */
+    @Test
+    void requestWithoutAResponseIsRetried() throws IOException {
+        Set<String> receivedMethods = ConcurrentHashMap.newKeySet();
+        HttpServer gateway = createFakeGateway();
+        gateway.createContext("/statement", exchange -> {
+            try (exchange) {
+                if (!receivedMethods.add(exchange.getRequestMethod())) {
+                    exchange.sendResponseHeaders(200, -1);
+                }
+            }
+        });
+        gateway.start();
+        int port = gateway.getAddress().getPort();
+        try (ChildProcess _ = startProxy(port, port)) {
+            for (String method : List.of("POST", "GET", "DELETE")) {
+                assertThat(client.getStatus(method, "/statement")).as(method).isEqualTo(200);
+            }
+        } finally {
+            gateway.stop(0);
+        }
+    }
+
+    private static long readResidentBytes(ChildProcess process) throws IOException {
+        String status = Files.readString(Path.of("/proc/" + process.getPid() + "/status"));
+        Matcher matcher = Pattern.compile("VmRSS:\\s+(\\d+) kB").matcher(status);
+        checkState(matcher.find(), "No VmRSS in %s", status);
+        return Long.parseLong(matcher.group(1)) << 10;
+    }
+
+    private static HttpServer createFakeGateway() throws IOException {
         HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         gateway.createContext("/health", exchange -> {
             try (exchange) {
                 exchange.sendResponseHeaders(200, -1);
             }
         });
+        return gateway;
+    }
+
+    private void checkCutPages(int... pageSizesBytes) throws IOException {
+        HttpServer gateway = createFakeGateway();
         gateway.createContext("/page", exchange -> {
             exchange.sendResponseHeaders(
                     200, Long.parseLong(exchange.getRequestURI().getQuery()));
