@@ -1,4 +1,4 @@
-# A dump from 0.2.0 missed the upgraded original's marker
+# A dump from 0.2.0 missed the upgraded original's marker (partly open)
 
 - **Found by:** An independent tester of the fixes for lost data.
 - **Symptom:** `DROP TABLE` in a dump with its own `location` destroyed the original's table, if another engine had created the tables, or
@@ -9,5 +9,7 @@
 - **Failed attempts:** None. Accepting every marker was rejected, since unrelated catalogs of one name may share or nest their locations.
 - **Cost:** One listing for each of those directories at the first commit after the upgrade. An unrelated catalog of the same name with a
   table in the marked warehouse counts as a copy until its row is deleted.
-- **Still open:** A dump with no table below the original's `location`, and one with that `location` but without the marker's key.
-- **Test:** `CopiedDatabaseTest.aDumpOfTheSecondReleaseKeepsTheFilesWithoutASharedLedgerRow`, `aDumpOfTheSecondReleaseKeepsTheTableOfAnotherEngine`.
+- **Still open:** A dump with no table below the original's `location`, and one with that `location` but without the marker's key. Markers
+  beside the tables were rejected: a copy that is upgraded first, as in a rehearsal, would write them and stop the original's deletions.
+- **Test:** `CopiedDatabaseTest.aDumpOfTheSecondReleaseKeepsTheFilesWithoutASharedLedgerRow`, `aDumpOfTheSecondReleaseKeepsTheTableOfAnotherEngine`,
+  and two expected failures.

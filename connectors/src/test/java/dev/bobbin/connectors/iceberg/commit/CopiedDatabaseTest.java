@@ -184,6 +184,25 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
+    @ExpectedFailure("old-dump-misses-origin-marker")
+    void aDumpWithTheSameLocationKeepsTheFilesWithoutASharedLedgerRow() throws Exception {
+        var _ = upgradeAfterDump();
+        executeUpdate("copy.db", "DELETE FROM bobbin_commits");
+
+        assertDropKeepsFiles(connect(root.resolve("copy.db"), "warehouse"));
+    }
+
+    @Test
+    @ExpectedFailure("old-dump-misses-origin-marker")
+    void aDumpKeepsTheFilesOfAnOriginalWithNoTableInItsLocation() throws Exception {
+        executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
+        Lakehouse copy = connectToCopy("other");
+        connect(root.resolve("catalog.db"), "empty").createSchema("upgraded");
+
+        assertDropKeepsFiles(copy);
+    }
+
+    @Test
     void theOriginalWithANewLocationDeletesFilesWithoutItsEarlierRow() throws Exception {
         executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
         Lakehouse original = connect(root.resolve("catalog.db"), "other");
