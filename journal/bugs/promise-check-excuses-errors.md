@@ -18,8 +18,9 @@
 - **Failed attempts:** A new batch number for each repetition of a MERGE would change its text, and so bypass the priority of a statement
   that conflicts repeatedly. The first run of `fill_spool` shared 4 cores with a second deployment and a build, and reported that it had filled only 47%. The second reached
   95.1%, but the check had not measured after its last filler, which it now does. Stock clients that arrived at a fixed rate piled up behind
-  a restarting gateway on busy cores, until results outlived CI's retention of 15 s, so they run one query at a time. A slow restart of the only gateway could still outlast that
-  retention, so CI's runs with one gateway keep results for 65 s, which exceeds the delay that P4 allows.
+  a restarting gateway on busy cores, until results outlived CI's retention of 15 s, so they run one query at a time. Four consecutive kills of the only
+  gateway still stalled a query for 17 s on busy cores, so `CheckGatewayPromisesIT` keeps results for 65 s, which exceeds the delay that P4
+  allows. Accepting a 404 after a long outage was rejected, since a lost queue entry gives a 404 too.
 - **Cost:** The check depends on the format of an object's header. After several spool faults it still allows the recomputation of any earlier
   stage, and a damaged file counts against every object on its node.
 - **Test:** `PromiseCheckerTest`, `TransportErrorTest`, `CheckPromisesIT`, `CheckGatewayPromisesIT`.

@@ -15,6 +15,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A short promise check that kills the only gateway, which has the embedded store and no proxy. */
 class CheckGatewayPromisesIT {
+    /** Consecutive kills can keep every request from renewing a result, so the retention exceeds the delay of 60 s that P4 allows. */
+    private static final String RETENTION_PROPERTY = "query.result-retention=65s";
+
     private static final String LOST_SUBMISSION_PREFIX = "VIOLATION SUBMISSION ";
 
     private static List<String> violations;
@@ -31,8 +34,7 @@ class CheckGatewayPromisesIT {
         String python = System.getProperty(ChildProcess.PYTHON_PROPERTY, "");
         arguments.add("--short-clients");
         arguments.addAll(python.isEmpty() ? List.of("jdbc") : List.of("jdbc,python", "--python", python));
-        arguments.addAll(List.of(
-                "--", "--workers", "2", "--worker-threads", "1", "--set", CheckPromisesIT.SINGLE_GATEWAY_RETENTION));
+        arguments.addAll(List.of("--", "--workers", "2", "--worker-threads", "1", "--set", RETENTION_PROPERTY));
 
         violations = CheckPromisesIT.findViolations(arguments);
     }

@@ -20,9 +20,6 @@ import picocli.CommandLine;
  */
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CheckPromisesIT {
-    /** No request renews a result while the only gateway restarts, so the retention exceeds the delay of 60 s that P4 allows. */
-    static final String SINGLE_GATEWAY_RETENTION = "query.result-retention=65s";
-
     @Test
     void thePromisesHoldWhileNodesOfEachRoleFail(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
         List<String> arguments = new ArrayList<>(List.of("--state-dir", directory.toString()));
@@ -35,9 +32,7 @@ class CheckPromisesIT {
             arguments.addAll(List.of("--python", python, "--haproxy", "../deploy/haproxy.cfg"));
             arguments.addAll(List.of("--faults", "kill_rack,pause_leader,corrupt_spool,kill_gateways_without_store"));
         }
-        // Behind HAProxy one gateway always runs, so results can expire during the faults.
-        String retention = python.isEmpty() ? SINGLE_GATEWAY_RETENTION : "query.result-retention=15s";
-        arguments.addAll(List.of("--", "--worker-threads", "1", "--set", retention));
+        arguments.addAll(List.of("--", "--worker-threads", "1", "--set", "query.result-retention=15s"));
         assertThat(findViolations(arguments)).isEmpty();
     }
 
