@@ -13,6 +13,7 @@ import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,6 +102,22 @@ class CatalogStatementTest {
         String expected = planner.plan(sql, createSession("analyst")).toString();
         executeAsOwner("INSERT INTO private.staff SELECT id, 'Board' FROM UNNEST(sequence(2, 9000)) t(id)");
         assertThat(planner.plan(sql, createSession("analyst")).toString()).isEqualTo(expected);
+    }
+
+    /** The view's aggregate exceeds the size limit of a value only for the hidden group. */
+    @Test
+    @ExpectedFailure("explain-depends-on-hidden-rows")
+    void resourceErrorDoesNotDependOnHiddenRows() {
+        executeAsOwner("CREATE SCHEMA private");
+        executeAsOwner("CREATE TABLE private.staff AS SELECT 'Sales' dept, 'note' note");
+        executeAsOwner(
+                "CREATE VIEW v AS SELECT dept, listagg(note) WITHIN GROUP (ORDER BY note) notes FROM private.staff GROUP BY dept HAVING count(*) = 1");
+        String sql = "SELECT notes FROM v";
+        runner.execute(sql, createSession("analyst"));
+        executeAsOwner(
+                "INSERT INTO private.staff SELECT 'Board', rpad('x', 1000000, 'x') FROM UNNEST(sequence(1, 20))");
+
+        assertThatCode(() -> runner.execute(sql, createSession("analyst"))).doesNotThrowAnyException();
     }
 
     private void executeAsOwner(String sql) {

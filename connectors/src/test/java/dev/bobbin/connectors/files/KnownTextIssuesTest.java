@@ -49,4 +49,26 @@ class KnownTextIssuesTest extends TextTableFixture {
         writeFile("a.csv", "Depots\n\nName;City\nA;Leeds\nB;York\n");
         assertThatCode(this::readRows).doesNotThrowAnyException();
     }
+
+    @Test
+    @ExpectedFailure("csv-totals-row-is-data")
+    void skipsSubtotals() throws IOException {
+        writeFile("a.csv", "depot,amount\nLeeds,1\nYork,2\nSubtotal,3\nBath,4\nWells,5\nSubtotal,9\nHull,7\n");
+        assertThat(formatRows()).isEqualTo("Leeds,1~York,2~Bath,4~Wells,5~Hull,7");
+    }
+
+    @Test
+    @ExpectedFailure("csv-first-row-becomes-header")
+    void readsAFirstRowOfWordsAndYearsAsData() throws IOException {
+        writeFile("a.csv", "Leeds,2019,2020\nYork,870,905\nBath,3400,3512\n");
+        assertThat(readRows()).hasSize(3);
+    }
+
+    /** The point can be a thousands separator, so only text preserves the value. */
+    @Test
+    @ExpectedFailure("csv-thousands-point")
+    void readsAnAmbiguousThousandsSeparatorAsText() throws IOException {
+        writeFile("a.csv", "depot,parcels\nLeeds,950\nYork,1.234\n");
+        assertThat(describeColumns()).isEqualTo("depot varchar, parcels varchar");
+    }
 }

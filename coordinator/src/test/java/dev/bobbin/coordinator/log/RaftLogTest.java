@@ -234,12 +234,7 @@ class RaftLogTest {
     /** Pins that Ratis counts the vote of an empty log once {@link RaftRpc} has cleared its last entry. */
     @Test
     void twoEmptyDisksWaitForTheOperator() throws Exception {
-        cluster.stop(firstFollower, secondFollower);
-        cluster.wipe(firstFollower);
-        cluster.wipe(secondFollower);
-        waitUntil("the leader to lose its majority", () -> cluster.findLeader().isEmpty());
-
-        cluster.start(firstFollower, secondFollower);
+        restartFollowersWithEmptyDisks();
         Thread.sleep(ELECTION_WINDOW);
         assertThat(cluster.findLeader()).isEmpty();
 
@@ -277,6 +272,24 @@ class RaftLogTest {
                                 && cluster.findLeader().isPresent()))
                 .as("two running members have a leader")
                 .isTrue();
+    }
+
+    /** {@link #twoEmptyDisksWaitForTheOperator} pins the present behavior. */
+    @Test
+    @ExpectedFailure("restarted-majority-has-no-leader")
+    void membersElectALeaderAfterTwoReturnWithEmptyDisks() throws IOException {
+        restartFollowersWithEmptyDisks();
+
+        assertLeaderIsElected();
+    }
+
+    /** {@link #twoDivergedDisksFromBeforeARecoveryDoNotReplaceTheRecoveredLog} pins the present behavior. */
+    @Test
+    @ExpectedFailure("two-disks-from-before-a-recovery-need-the-operator")
+    void membersElectALeaderDespiteTwoDivergedDisks() throws IOException {
+        restartWithTwoDivergedDisks();
+
+        assertLeaderIsElected();
     }
 
     @Test
@@ -388,12 +401,7 @@ class RaftLogTest {
 
     @Test
     void twoDivergedDisksFromBeforeARecoveryDoNotReplaceTheRecoveredLog() throws Exception {
-        Path backup = directory.resolve("backup");
-        cluster.stop(1);
-        cluster.commitName("lost");
-        cluster.stop(0, 2);
-        Files.move(cluster.getDirectory(0), backup);
-        recoverAndRestoreBackup(backup);
+        restartWithTwoDivergedDisks();
         Thread.sleep(ELECTION_WINDOW);
         assertThat(cluster.findLeader()).isEmpty();
 
@@ -442,6 +450,30 @@ class RaftLogTest {
 
         Files.writeString(marker.path(), "log format 1, cluster c1, member 0\n");
         assertThatThrownBy(() -> logDirectory.claim("c1", 0)).hasMessageContaining("log version 1, expected");
+    }
+
+    private void restartFollowersWithEmptyDisks() throws IOException {
+        cluster.stop(firstFollower, secondFollower);
+        cluster.wipe(firstFollower);
+        cluster.wipe(secondFollower);
+        waitUntil("the leader to lose its majority", () -> cluster.findLeader().isEmpty());
+
+        cluster.start(firstFollower, secondFollower);
+    }
+
+    private void restartWithTwoDivergedDisks() throws IOException {
+        Path backup = directory.resolve("backup");
+        cluster.stop(1);
+        cluster.commitName("lost");
+        cluster.stop(0, 2);
+        Files.move(cluster.getDirectory(0), backup);
+        recoverAndRestoreBackup(backup);
+    }
+
+    private void assertLeaderIsElected() {
+        assertThat(Polling.waitUntil(ELECTION_WINDOW, () -> cluster.findLeader().isPresent()))
+                .as("three running members have a leader")
+                .isTrue();
     }
 
     /** Starts the members, and runs the recovery command on each in turn. */

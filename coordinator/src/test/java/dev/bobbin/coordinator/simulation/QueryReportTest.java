@@ -3,7 +3,9 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.api.QueryDetails;
+import dev.bobbin.testing.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class QueryReportTest {
@@ -32,16 +34,19 @@ class QueryReportTest {
 
     @Test
     void timestampsRecoverAfterALeaderClockIsCorrected() {
-        long startMillis = cluster.events.getMillis();
-        long startEpochMillis = measureCreationTime();
-        SimulatedCoordinator leader = cluster.log.getLeader();
-        leader.clockSkewMillis += 3_600_000;
-        measureCreationTime();
-        leader.clockSkewMillis -= 3_600_000;
-        cluster.events.runFor(300_000);
+        assertTimestampsRecoverAfterClockError(List.of(cluster.log.getLeader()));
+    }
 
-        long expectedEpochMillis = startEpochMillis + cluster.events.getMillis() - startMillis;
-        assertThat(measureCreationTime()).isLessThan(expectedEpochMillis + 60_000);
+    @Test
+    @ExpectedFailure("timestamps-stay-ahead-after-clock-error")
+    void timestampsRecoverAfterTwoClocksAreCorrected() {
+        SimulatedCoordinator leader = cluster.log.getLeader();
+        SimulatedCoordinator follower = cluster.coordinators.stream()
+                .filter(member -> !member.equals(leader))
+                .findFirst()
+                .orElseThrow();
+
+        assertTimestampsRecoverAfterClockError(List.of(leader, follower));
     }
 
     @Test
@@ -54,6 +59,18 @@ class QueryReportTest {
                 .isBetween(startEpochMillis + stepMillis, startEpochMillis + stepMillis + 60_000);
         cluster.runUntilDone(running);
         assertThat(running.failure).isNull();
+    }
+
+    private void assertTimestampsRecoverAfterClockError(List<SimulatedCoordinator> members) {
+        long startMillis = cluster.events.getMillis();
+        long startEpochMillis = measureCreationTime();
+        members.forEach(member -> member.clockSkewMillis += 3_600_000);
+        measureCreationTime();
+        members.forEach(member -> member.clockSkewMillis -= 3_600_000);
+        cluster.events.runFor(300_000);
+
+        long expectedEpochMillis = startEpochMillis + cluster.events.getMillis() - startMillis;
+        assertThat(measureCreationTime()).isLessThan(expectedEpochMillis + 60_000);
     }
 
     private long measureCreationTime() {

@@ -248,6 +248,17 @@ class StoreFailureTest {
 
     @Test
     void aSnapshotOfTheStoreAndOfEveryGatewayDoesNotRepeatAQuery() throws IOException {
+        assertSnapshotDoesNotRepeatQuery();
+    }
+
+    @Test
+    @ExpectedFailure("older-store-repeats-detached-write")
+    void aSnapshotDoesNotRepeatAQueryOnAnEmptiedCluster() throws IOException {
+        deployment.clusters.getFirst().keepsTombstones = false;
+        assertSnapshotDoesNotRepeatQuery();
+    }
+
+    private void assertSnapshotDoesNotRepeatQuery() throws IOException {
         RawClient client = deployment.startReadyGateway("first");
         JsonNode queued = client.poll(enqueueDetachedQuery(client));
         deployment.rollBackAfter("first", List.of("store", "first"), restarted -> {

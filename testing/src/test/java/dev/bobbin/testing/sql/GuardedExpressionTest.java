@@ -236,6 +236,22 @@ class GuardedExpressionTest {
         assertValue("SELECT count(*) FROM %s WHERE amount * 2 = 2".formatted(ORDER_REFS), 500);
     }
 
+    @Test
+    @ExpectedFailure("function-in-join-condition")
+    void keyOfAnOuterJoinIsNotEvaluatedForARowThatAnotherKeyDrops() {
+        assertValue(
+                "SELECT count(o.id) FROM refs r LEFT JOIN orders o ON r.kind * 100 = o.id + 99 AND CAST(o.id AS varchar) = url_decode(r.text)",
+                1);
+    }
+
+    @Test
+    @ExpectedFailure("dividing-guard-runs-last")
+    void divisionOverTwoTablesGuardsAFunction() {
+        assertValue(
+                "SELECT count(*) FROM refs r JOIN kinds k ON r.kind = k.kind WHERE 10 / (r.kind + length(name)) = 1 AND url_decode(text) = text",
+                500);
+    }
+
     private static void assertValue(String sql, long expected) {
         StatementOutcome outcome = ENGINE.execute(sql);
         assertThat(outcome.toLines(true))

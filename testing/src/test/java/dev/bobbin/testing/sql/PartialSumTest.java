@@ -31,4 +31,17 @@ class PartialSumTest {
             assertThat(outcome.errorName()).isNotEqualTo("NUMERIC_VALUE_OUT_OF_RANGE");
         }
     }
+
+    @Test
+    @ExpectedFailure("wide-sum-fails-in-first-step")
+    void intervalSumOverGroupingSetsFailsOnlyIfItsResultOverflows() {
+        try (LocalEngine engine = LocalEngine.createWithTables(List.of())) {
+            StatementOutcome outcome = engine.execute("""
+                    SELECT sum(v)
+                    FROM (VALUES (1, 1, 9), (1, 1, 9), (1, 2, -9), (1, 2, -9), (2, 1, -9), (2, 1, -9), (2, 2, 9), (2, 2, 9)) t(a, b, x),
+                        LATERAL (VALUES INTERVAL '1' SECOND * (x * 1000000000000000)) u(v)
+                    GROUP BY GROUPING SETS (a, b)""");
+            assertThat(outcome.errorName()).as(outcome.errorMessage()).isNotEqualTo("NUMERIC_VALUE_OUT_OF_RANGE");
+        }
+    }
 }

@@ -185,6 +185,17 @@ class PeerCatalogTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
+    /** {@link #filesStayWhileThePeerIsUnavailable} pins the present behavior. The unavailable peer has no tables. */
+    @Test
+    @ExpectedFailure("unrelated-catalog-outage-keeps-erased-rows")
+    void expiryDeletesItsFilesWhileAnUnrelatedPeerIsUnavailable() throws IOException {
+        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/empty.db"));
+
+        var _ = expireAllRows();
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
     private JdbcCatalog openPeerAsOtherEngine() {
         return openAsOtherEngine("peer", root.resolve("peer.db"));
     }

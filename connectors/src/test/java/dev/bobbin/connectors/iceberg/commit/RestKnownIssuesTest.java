@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.bobbin.connectors.Scans;
+import dev.bobbin.connectors.View;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.write.CommitResult;
+import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.connectors.write.TableAlteration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -29,6 +34,43 @@ class RestKnownIssuesTest extends CatalogFixture {
         var _ = dropSchemaDuringACreation();
 
         assertThat(first.catalog().listTables("s")).contains("t");
+    }
+
+    @Test
+    @ExpectedFailure("rest-views-and-schemas")
+    void aDelayedReplacementDoesNotOverwriteALaterView() throws Exception {
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+        Write replacement = prepareView("v", "SELECT 2", SaveMode.REPLACE);
+        var _ = catchThrowable(() -> first.commit(replacement, server::holdNextChange));
+        second.execute(prepareView("v", "SELECT 3", SaveMode.REPLACE));
+
+        server.deliverHeldChange();
+
+        assertThat(second.catalog().findView("s", "v").map(View::sql)).contains("SELECT 3");
+    }
+
+    /** The restored file gives the state in which the drop has deleted the new metadata file, but not yet its predecessor. */
+    @Test
+    @ExpectedFailure("rest-repeated-commit-after-drop")
+    void anAppliedAlterationOfATableWithoutSnapshotsIsNotRejectedDuringItsPurge() throws IOException {
+        Schema schema = getMetadata("t").schema();
+        useCatalogAsOtherEngine(other -> other.createTable(TableIdentifier.of("s", "u"), schema));
+        Path baseFile = Path.of(getMetadata("u").metadataFileLocation());
+        byte[] baseContent = Files.readAllBytes(baseFile);
+        Write comment = prepareComment("u", "first");
+        server.repeatNextChange(() -> {
+            second.execute(prepareComment("u", "second"));
+            second.execute(second.prepareDrop("u"));
+            try {
+                Files.createDirectories(baseFile.getParent());
+                Files.write(baseFile, baseContent);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        assertThat(String.valueOf(catchThrowable(() -> first.execute(comment))))
+                .doesNotContain("was dropped or renamed");
     }
 
     /** While the table has its temporary name, another engine takes both the old and the new name. */
@@ -85,5 +127,10 @@ class RestKnownIssuesTest extends CatalogFixture {
                         new TableAlteration.RenameColumn(List.of("id"), "at_day", false)));
 
         assertThat(first.commit(rename, Lakehouse.LEADER)).isInstanceOf(CommitResult.Committed.class);
+    }
+
+    private Write prepareComment(String table, String comment) {
+        return Write.of(second.catalog()
+                .beginAlterTable(Lakehouse.createKey(), "s", table, new TableAlteration.SetComment(null, comment)));
     }
 }

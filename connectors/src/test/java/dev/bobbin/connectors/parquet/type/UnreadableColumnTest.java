@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.parquet.type;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.Catalog;
@@ -12,6 +13,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.vector.BytesVector;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -71,6 +73,17 @@ class UnreadableColumnTest {
                 .containsExactly(List.of(lastPicos));
         Files.writeString(file.resolveSibling("_schema.json"), "{\"columns\": {\"closing_time\": \"bigint\"}}");
         assertThat(readRows().getFirst()).containsExactlyInAnyOrder(lastPicos, Value.of(86_400_000_000L));
+    }
+
+    /** {@link #endOfDayIsNotATime} pins the present behavior. */
+    @Test
+    @ExpectedFailure("parquet-time-out-of-range")
+    void readsTheEndOfDayWithoutADeclaration() throws IOException {
+        DuckDb.writeParquet(
+                root.resolve("s/t/a.parquet"), "SELECT unnest([TIME '00:00:00', TIME '24:00:00']) AS closing_time", "");
+
+        assertThatCode(this::readRows).doesNotThrowAnyException();
+        assertThat(readRows()).hasSize(2).doesNotHaveDuplicates();
     }
 
     @Test
