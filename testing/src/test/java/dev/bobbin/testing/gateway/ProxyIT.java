@@ -63,6 +63,33 @@ class ProxyIT {
         }
     }
 
+    @Test
+    @ExpectedFailure(value = "isolated-gateway-fails-queries", isIntermittent = true)
+    void gatewaysThatEachReachOneClusterFailNoQuery() throws IOException {
+        try (ScriptedDeployment deployment = new ScriptedDeployment(directory, 2, Map.of())) {
+            deployment.properties.put(
+                    "gateway.store.url", EmbeddedStore.prepare(directory.resolve("store"), Configuration.of(Map.of())));
+            JsonNode registration = deployment.startReadyGateway("connected").post("pages 1");
+            deployment.stopGateway("connected");
+            deployment.properties.put("gateway.failover-timeout", "1s");
+            String closedUri = "http://127.0.0.1:" + LoopbackPorts.allocatePort();
+            deployment.properties.put(
+                    "gateway.clusters", deployment.clusters.getFirst().formatDefinition() + ";c2=" + closedUri);
+            RawClient first = deployment.startGateway("first");
+            deployment.properties.put(
+                    "gateway.clusters", deployment.clusters.getLast().formatDefinition() + ";c1=" + closedUri);
+            RawClient second = deployment.startGateway("second");
+            Await.until(() ->
+                    first.getStatus("GET", "/health/ready") == 200 && second.getStatus("GET", "/health/ready") == 200);
+            try (ChildProcess _ =
+                    startProxy(first.server().getPort(), second.server().getPort())) {
+                for (int pollCount = 0; pollCount < 100; pollCount++) {
+                    assertThat(client.poll(registration).get("error")).isNull();
+                }
+            }
+        }
+    }
+
     /** Every client repeats a request after status 502, but not after a short body. */
     @Test
     void cutPageThatFitsTheBufferBecomesStatus502() throws IOException {
