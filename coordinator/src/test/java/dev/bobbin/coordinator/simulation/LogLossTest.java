@@ -148,6 +148,55 @@ class LogLossTest {
         assertThat(awaitRegistration()).isLessThan(100);
     }
 
+    @Test
+    void slowSyncsDelayOnlyTheFirstRegistration() {
+        delaySyncs();
+
+        for (int index = 0; index < 10; index++) {
+            assertThat(awaitRegistration()).isLessThan(100);
+            cluster.events.runFor(index * 2000L);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("log-loss-without-working-spool")
+    void lossOfALaterRegistrationIsDetectedWhileSyncsAreSlow() {
+        delaySyncs();
+
+        assertLossOfARegistrationIsDetected();
+    }
+
+    @Test
+    void lossOfARegistrationIsDetectedOnceSyncsAreFastAgain() {
+        delaySyncs();
+        cluster.spoolNodes.forEach(node -> node.positionSyncMillis = 50);
+        awaitRegistration();
+        cluster.events.runFor(20_000);
+
+        assertLossOfARegistrationIsDetected();
+    }
+
+    @Test
+    void repeatedRequestForAFailureWaitsForTheSaveOfTheFirst() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 600_000));
+        delaySyncs();
+        cluster.events.runFor(20_000);
+        int entryCount = cluster.log.entries.size();
+        CompletableFuture<?> first = cluster.getLeaderRequests()
+                .cancel(client.queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Canceled"));
+        cluster.events.runUntil("the cancellation", 13_000, first::isDone);
+        awaitRegistration();
+
+        assertThat(cluster.getLeaderRequests().getStatus(client.queryId)).isCompleted();
+        assertLossIsDetectedAfterCrash(entryCount);
+    }
+
+    private void delaySyncs() {
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.positionSyncMillis = 12_000);
+        awaitRegistration();
+    }
+
     private long awaitRegistration() {
         cluster.options.minPlanningMillis = 3_600_000;
         CompletableFuture<?> response =

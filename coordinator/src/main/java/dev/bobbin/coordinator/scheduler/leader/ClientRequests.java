@@ -116,7 +116,7 @@ public final class ClientRequests {
         statementQuota.checkRegistration(registration);
         queries.register(registration, group, () -> {
             Query query = context.getState().findQuery(queryId).orElseThrow();
-            spool.getLogWitnesses().runWhenSaved(queryId, () -> {
+            spool.getLogWitnesses().runWhenRegistrationSaved(queryId, () -> {
                 respondWithStatus(query, response);
                 // If planning stopped the leader before the response, the client would register the statement again.
                 queries.find(queryId).ifPresent(planner::requestPlan);
@@ -192,7 +192,7 @@ public final class ClientRequests {
                         "Both replicas of page %d of query %s are lost".formatted(pageIndex, queryId)));
             } else if (pageIndex == 0 && findPage(query, 1).isPresent()) {
                 // If the log lost the result's winners unnoticed, the later pages could come from other attempts.
-                spool.getLogWitnesses().runWhenSaved(queryId, () -> response.complete(location.get()));
+                spool.getLogWitnesses().runWhenOutcomeSaved(query.getId(), () -> response.complete(location.get()));
             } else {
                 response.complete(location.get());
             }
@@ -336,7 +336,7 @@ public final class ClientRequests {
         };
         if (query.hasFailed()) {
             // If the log lost the failure unnoticed, a write could commit after its client was told that it had failed.
-            spool.getLogWitnesses().runWhenSaved(query.getId(), respond);
+            spool.getLogWitnesses().runWhenOutcomeSaved(query.getId(), respond);
         } else {
             respond.run();
         }

@@ -161,6 +161,7 @@ final class Leader {
             statementQuota.removeQuery(query);
             historyQuota.removeQuery(query.getId());
             retainedTexts.removeQuery(query);
+            spool.getLogWitnesses().removeQuery(query.getId());
         }
         if (!effects.reopenedStages().isEmpty()) {
             spool.onStageReopened();

@@ -4,9 +4,10 @@ import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SpoolControlMessage.SaveLogPosition;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.Stream;
 
@@ -22,15 +23,23 @@ public final class LogWitnesses {
     /** A node that has not answered for this long is not awaited until it answers. It exceeds the default {@code spool.disk-stall-timeout}. */
     private static final long SAVE_TIMEOUT_MILLIS = 30_000;
 
-    private record Waiter(long sequence, QueryId queryId, Runnable action) {}
+    /** While a save takes longer, registrations do not wait for it. */
+    private static final long SLOW_SAVE_MILLIS = 1000;
+
+    private record Waiter(long sequence, long index, long startMillis, QueryId queryId, Runnable action) {}
 
     private final LeaderContext context;
     private final SpoolNodes nodes;
-    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private final Queue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::sequence).thenComparingLong(Waiter::index));
     private final LogLossDetector detector;
     /** The time of each node's first repeated request since its last answer. */
     private final Map<RemoteSpoolNode, Long> unansweredSinceMillis = new HashMap<>();
 
+    /** The sequence at the first request for the outcome of each ended query. */
+    private final Map<QueryId, Long> outcomeSequences = new HashMap<>();
+
+    private long waiterCount;
+    private long lastWaitMillis;
     private long nextRetryMillis;
     private long requestedSequence;
     private long releasedSequence;
@@ -43,15 +52,46 @@ public final class LogWitnesses {
 
     /** Runs {@code action} once the present sequence is saved, or no spool node can save it. */
     public void runWhenSaved(QueryId queryId, Runnable action) {
-        long sequence = context.getState().getSequence();
+        runWhenSaved(context.getState().getSequence(), queryId, action);
+    }
+
+    private void runWhenSaved(long sequence, QueryId queryId, Runnable action) {
         if (sequence <= releasedSequence) {
             action.run();
             return;
         }
-        waiters.add(new Waiter(sequence, queryId, action));
+        waiters.add(new Waiter(sequence, waiterCount++, context.getMillis(), queryId, action));
         if (sequence > requestedSequence) {
             streamWorkingNodes().limit(WITNESS_COUNT).forEach(this::requestSave);
         }
+    }
+
+    /** For an ended query. A request that is repeated after a timeout waits for the same save as the first one. */
+    public void runWhenOutcomeSaved(QueryId queryId, Runnable action) {
+        long sequence = outcomeSequences.computeIfAbsent(queryId, _ -> context.getState().getSequence());
+        runWhenSaved(sequence, queryId, action);
+    }
+
+    /**
+     * Does not wait while saves are slow, since a gateway registers its queued statements serially, and anew after a timeout. The
+     * query's commit, failure and pages have witnesses of their own.
+     */
+    public void runWhenRegistrationSaved(QueryId queryId, Runnable action) {
+        if (Math.max(lastWaitMillis, getCurrentWaitMillis()) > SLOW_SAVE_MILLIS) {
+            // This waiter measures whether saves are still slow.
+            runWhenSaved(queryId, () -> {});
+            action.run();
+        } else {
+            runWhenSaved(queryId, action);
+        }
+    }
+
+    public void removeQuery(QueryId queryId) {
+        outcomeSequences.remove(queryId);
+    }
+
+    private long getCurrentWaitMillis() {
+        return waiters.isEmpty() ? 0 : context.getMillis() - waiters.element().startMillis();
     }
 
     /** Called periodically. The entries are committed, so a spool without a working node must not stop the cluster. */
@@ -107,7 +147,9 @@ public final class LogWitnesses {
 
     private void releaseWaiters(long sequence) {
         releasedSequence = Math.max(releasedSequence, sequence);
+        long waitMillis = getCurrentWaitMillis();
         while (!waiters.isEmpty() && waiters.element().sequence() <= releasedSequence) {
+            lastWaitMillis = waitMillis;
             Waiter waiter = waiters.remove();
             context.runForQuery(waiter.queryId(), waiter.action());
         }
