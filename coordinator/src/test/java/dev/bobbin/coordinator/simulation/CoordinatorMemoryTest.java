@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +80,25 @@ class CoordinatorMemoryTest {
                         .sql()
                         .length())
                 .allMatch(length -> length > sqlLength);
+    }
+
+    @Test
+    void textsStayUntilAGatewayCouldCopyThem() {
+        options.properties.put("query.statement-memory", "256kB");
+        options.sqlPaddingLength = 100_000;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.events.runFor(2000);
+        SimulatedClient client = runQuery(cluster, SMALL_QUERY, "loader");
+        IntSupplier sqlLength = () -> cluster.getLeaderRequests().getStatus(client.queryId).join().sql().length();
+
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = true);
+        cluster.events.runFor(60_000);
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = false);
+        cluster.events.runFor(3000);
+        assertThat(sqlLength.getAsInt()).isGreaterThan(100_000);
+
+        cluster.events.runFor(5000);
+        assertThat(sqlLength.getAsInt()).isEqualTo(256);
     }
 
     @Test

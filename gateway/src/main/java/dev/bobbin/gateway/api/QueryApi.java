@@ -100,6 +100,9 @@ public final class QueryApi {
         HttpReply reply = cluster.isPresent()
                 ? ApiRoutes.forward(cluster.get(), createRequest("GET", queryId.value(), principal))
                 : createNotFoundReply(queryId);
+        if (reply.status() == HttpStatus.OK_200) {
+            return history.restoreSql(queryId, reply);
+        }
         if (reply.status() != HttpStatus.NOT_FOUND_404 && reply.status() != HttpStatus.SERVICE_UNAVAILABLE_503) {
             return reply;
         }

@@ -7,6 +7,7 @@ import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.error.GatewayErrorCode;
+import dev.bobbin.gateway.store.CorruptRecordException;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Writes query states to the store in the background, applies the retention, and searches live and past queries. */
 public final class QueryHistory implements AutoCloseable {
@@ -40,7 +42,7 @@ public final class QueryHistory implements AutoCloseable {
     private static final int BATCH_SIZE = 500;
 
     /** The part of a leader's report on a query that the history needs. */
-    private record ClusterReport(QuerySummary summary) {}
+    private record ClusterReport(QuerySummary summary, String sql) {}
 
     private final HistoryStore store;
     private final ReportStore reports;
@@ -111,6 +113,21 @@ public final class QueryHistory implements AutoCloseable {
 
     public Optional<QueryReport> findReport(QueryId queryId) {
         return reports.find(queryId);
+    }
+
+    /** Returns a leader's report with the SQL of the saved report, if the leader has truncated it since. */
+    public HttpReply restoreSql(QueryId queryId, HttpReply clusterReport) {
+        if (!clusterReport.parseJson(ClusterReport.class).sql().endsWith("...")) {
+            return clusterReport;
+        }
+        try {
+            return findReport(queryId)
+                    .map(saved -> HttpReply.ofJson(clusterReport.parseJson(ObjectNode.class).put("sql", saved.sql())))
+                    .orElse(clusterReport);
+        } catch (StoreUnavailableException | CorruptRecordException e) {
+            LOG.debug("Cannot read the saved SQL of query {}", queryId, e);
+            return clusterReport;
+        }
     }
 
     private void writeHistory() throws InterruptedException {

@@ -36,7 +36,7 @@ final class ScriptedQuery {
             List.of(new Column("cluster", VarcharType.VARCHAR), new Column("n", SimpleType.BIGINT));
 
     final QueryId id;
-    final String sql;
+    volatile String sql;
     final Session session;
     final CompletableFuture<Optional<Failure>> end = new CompletableFuture<>();
     volatile boolean started;

@@ -89,6 +89,9 @@ public final class Coordinator {
 
     public void onGatewayProbe() {
         gatewayProbes.recordProbe(environment.getMillis());
+        if (leader != null) {
+            leader.onGatewayProbe();
+        }
     }
 
     /** Returns the time that the leader's timestamps follow. */

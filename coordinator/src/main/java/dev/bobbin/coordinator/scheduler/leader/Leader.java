@@ -130,6 +130,10 @@ final class Leader {
         context.schedule(TICK_MILLIS, this::runTick);
     }
 
+    void onGatewayProbe() {
+        retainedTexts.recordGatewayProbe();
+    }
+
     long getTerm() {
         return context.getTerm();
     }
