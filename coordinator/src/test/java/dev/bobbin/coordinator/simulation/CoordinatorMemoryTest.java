@@ -89,7 +89,11 @@ class CoordinatorMemoryTest {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         cluster.events.runFor(2000);
         SimulatedClient client = runQuery(cluster, SMALL_QUERY, "loader");
-        IntSupplier sqlLength = () -> cluster.getLeaderRequests().getStatus(client.queryId).join().sql().length();
+        IntSupplier sqlLength = () -> cluster.getLeaderRequests()
+                .getStatus(client.queryId)
+                .join()
+                .sql()
+                .length();
 
         cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = true);
         cluster.events.runFor(60_000);

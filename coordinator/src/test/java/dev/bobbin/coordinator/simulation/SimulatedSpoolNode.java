@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.simulation;
 
+import com.google.common.collect.Comparators;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.rpc.NodeAddress;
@@ -226,8 +227,9 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     @Override
     public void startLogPositionSave(Consumer<LogPosition> onSaved) {
         if (diskHealth == DiskStatus.Health.HEALTHY) {
+            LogPosition position = catalog.getLogPosition();
             Runnable save = () -> {
-                savedPosition = catalog.getLogPosition();
+                savedPosition = Comparators.max(savedPosition, position);
                 onSaved.accept(savedPosition);
             };
             if (positionSyncMillis == 0) {

@@ -122,7 +122,8 @@ public final class QueryHistory implements AutoCloseable {
         }
         try {
             return findReport(queryId)
-                    .map(saved -> HttpReply.ofJson(clusterReport.parseJson(ObjectNode.class).put("sql", saved.sql())))
+                    .map(saved -> HttpReply.ofJson(
+                            clusterReport.parseJson(ObjectNode.class).put("sql", saved.sql())))
                     .orElse(clusterReport);
         } catch (StoreUnavailableException | CorruptRecordException e) {
             LOG.debug("Cannot read the saved SQL of query {}", queryId, e);

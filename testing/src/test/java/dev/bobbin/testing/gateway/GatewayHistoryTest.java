@@ -66,11 +66,16 @@ class GatewayHistoryTest {
         try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("gateway", 0)))) {
             client = deployment.startReadyGateway("gateway");
             String queryId = getId(client.finish(client.post("SELECT the whole text")));
-            Await.until(() -> !database.query("SELECT query_id FROM query_report WHERE report_gzip IS NOT NULL", row -> row.getString(1)).isEmpty());
+            Await.until(() -> !database.query(
+                            "SELECT query_id FROM query_report WHERE report_gzip IS NOT NULL", row -> row.getString(1))
+                    .isEmpty());
 
             deployment.clusters.getFirst().queries.get(new QueryId(queryId)).sql = "SELECT...";
 
-            assertThat(client.getJson("/api/v1/queries/" + queryId).required("sql").asString()).isEqualTo("SELECT the whole text");
+            assertThat(client.getJson("/api/v1/queries/" + queryId)
+                            .required("sql")
+                            .asString())
+                    .isEqualTo("SELECT the whole text");
         }
     }
 

@@ -39,7 +39,8 @@ public final class RetainedTexts {
     public void addQuery(Query query) {
         if (HeapSizes.estimateDroppableText(query) > 0) {
             queriesByUser.put(QueryOwner.of(query).user(), query);
-            long ageMillis = context.getEpochMillis() - Objects.requireNonNull(query.getOutcome()).epochMillis();
+            long ageMillis = context.getEpochMillis()
+                    - Objects.requireNonNull(query.getOutcome()).epochMillis();
             endContactMillis.putIfAbsent(query, getContactMillis() - ageMillis);
         }
     }

@@ -30,7 +30,8 @@ public final class LogWitnesses {
 
     private final LeaderContext context;
     private final SpoolNodes nodes;
-    private final Queue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::sequence).thenComparingLong(Waiter::index));
+    private final Queue<Waiter> waiters =
+            new PriorityQueue<>(Comparator.comparingLong(Waiter::sequence).thenComparingLong(Waiter::index));
     private final LogLossDetector detector;
     /** The time of each node's first repeated request since its last answer. */
     private final Map<RemoteSpoolNode, Long> unansweredSinceMillis = new HashMap<>();
@@ -68,7 +69,8 @@ public final class LogWitnesses {
 
     /** For an ended query. A request that is repeated after a timeout waits for the same save as the first one. */
     public void runWhenOutcomeSaved(QueryId queryId, Runnable action) {
-        long sequence = outcomeSequences.computeIfAbsent(queryId, _ -> context.getState().getSequence());
+        long sequence = outcomeSequences.computeIfAbsent(
+                queryId, _ -> context.getState().getSequence());
         runWhenSaved(sequence, queryId, action);
     }
 
