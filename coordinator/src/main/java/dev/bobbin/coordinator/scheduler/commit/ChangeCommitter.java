@@ -185,18 +185,30 @@ public final class ChangeCommitter {
     /** Runs on the calling thread. The record's commit proves that this coordinator still led after the request. */
     private CompletableFuture<Void> requestPermit(Commit commit) {
         CompletableFuture<Void> permit = commit.revocation.copy();
-        context.execute(() -> {
+        context.execute(failOnException(permit, () -> {
             commit.permitRequestMillis = context.getMillis();
-            gate.runWhenOpen(commit.query, () -> {
+            gate.runWhenOpen(commit.query, failOnException(permit, () -> {
                 commit.deadlineMillis += context.getMillis() - commit.permitRequestMillis;
-                context.getLog().append(new CommitPermitted(commit.query.getId()), () -> {
+                context.getLog().append(new CommitPermitted(commit.query.getId()), failOnException(permit, () -> {
                     if (!commit.query.hasEnded()) {
                         witnesses.runWhenSaved(commit.query.getId(), () -> permit.complete(null));
                     }
-                });
-            });
-        });
+                }));
+            }));
+        }));
         return permit;
+    }
+
+    /** A failed permit repeats the catalog call, which would otherwise wait for it until the commit timeout. */
+    private static Runnable failOnException(CompletableFuture<Void> permit, Runnable step) {
+        return () -> {
+            try {
+                step.run();
+            } catch (RuntimeException e) {
+                permit.completeExceptionally(e);
+                throw e;
+            }
+        };
     }
 
     private void retryCall(Commit commit, Failure failure) {
