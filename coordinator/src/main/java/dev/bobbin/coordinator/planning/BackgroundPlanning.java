@@ -84,10 +84,12 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
     @Override
     public CompletableFuture<StatementPlan> planStatement(QueryRegistered query, @Nullable PlanningLimits limits) {
         QueryId queryId = query.queryId();
+        String user = query.session().user();
         AtomicReference<CachedInputs> cache = getCache(queryId);
         BiConsumer<CompletableFuture<?>, Runnable> admission =
                 (result, start) -> statementAdmission.admitStatement(query, result, start);
-        return statementQueue.submit(queryId, admission, () -> switch (planner.plan(query.sql(), query.session())) {
+        return statementQueue.submit(queryId, user, admission, () -> switch (planner.plan(
+                query.sql(), query.session())) {
             case PlannedStatement.Query planned ->
                 limits == null ? new NeedsLimits() : planFirstStep(query, planned, null, limits, cache);
             case PlannedStatement.Write write ->

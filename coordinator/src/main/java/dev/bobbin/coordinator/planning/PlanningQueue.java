@@ -43,13 +43,14 @@ final class PlanningQueue implements AutoCloseable {
                 Thread.ofPlatform().name(threadNamePrefix, 0).daemon().factory());
     }
 
+    /** Submits a job of a running query. Such jobs get their permits in order, as if one user had submitted them. */
     <T> CompletableFuture<T> submit(QueryId queryId, Supplier<T> job) {
-        return submit(queryId, (_, start) -> start.run(), job);
+        return submit(queryId, "", (_, start) -> start.run(), job);
     }
 
     /** @param admission gets the job's result, and the action that queues the job */
     <T> CompletableFuture<T> submit(
-            QueryId queryId, BiConsumer<CompletableFuture<?>, Runnable> admission, Supplier<T> job) {
+            QueryId queryId, String user, BiConsumer<CompletableFuture<?>, Runnable> admission, Supplier<T> job) {
         CompletableFuture<T> result = new CompletableFuture<>();
         pendingResults.put(queryId, result);
         var _ = result.whenComplete((_, thrown) -> {
@@ -59,7 +60,8 @@ final class PlanningQueue implements AutoCloseable {
             }
         });
         return result.completeAsync(
-                job, completion -> admission.accept(result, () -> slots.execute(() -> runInSlot(completion, result))));
+                job,
+                completion -> admission.accept(result, () -> slots.execute(() -> runInSlot(user, completion, result))));
     }
 
     /** Stops the queued and running jobs of the query. Their results fail with a {@link CancellationException}. */
@@ -73,9 +75,10 @@ final class PlanningQueue implements AutoCloseable {
         List.of(pendingResults.keySet().toArray(new QueryId[0])).forEach(this::cancel);
     }
 
-    private void runInSlot(Runnable completion, CompletableFuture<?> result) {
+    private void runInSlot(String user, Runnable completion, CompletableFuture<?> result) {
         CountDownLatch slotReleased = new CountDownLatch(1);
         Future<?> running = PlanningThreads.submit(() -> largeScans.runJob(
+                user,
                 () -> {
                     completion.run();
                     return true;

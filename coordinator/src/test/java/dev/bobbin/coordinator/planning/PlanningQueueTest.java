@@ -8,7 +8,9 @@ import dev.bobbin.core.thread.ThreadControl;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -52,6 +54,40 @@ class PlanningQueueTest {
     }
 
     @Test
+    void usersGetPermitsInTurnAndACanceledJobTakesNone() throws InterruptedException {
+        LargeScanPermits permits = new LargeScanPermits(1, Duration.ofHours(1));
+        CompletableFuture<Boolean> finish = new CompletableFuture<>();
+        List<String> servedUsers = new CopyOnWriteArrayList<>();
+        startBlockedScan(permits, "burst", finish::join);
+        List<Thread> threads = Stream.of("canceled", "burst", "burst", "burst", "other")
+                .map(user -> startBlockedScan(permits, user, () -> servedUsers.add(user)))
+                .toList();
+        threads.getFirst().interrupt();
+        threads.getFirst().join();
+
+        finish.complete(true);
+        for (Thread thread : threads) {
+            thread.join();
+        }
+
+        assertThat(servedUsers).containsExactly("burst", "other", "burst", "burst");
+    }
+
+    /** Returns once the thread waits, for its permit or in {@code job}. */
+    private static Thread startBlockedScan(LargeScanPermits permits, String user, Supplier<Boolean> job) {
+        Supplier<Boolean> scan = () -> {
+            SplitListing.reportSplits(LargeScanPermits.MAX_SMALL_SPLIT_COUNT + 1);
+            return job.get();
+        };
+        Thread thread =
+                Thread.ofPlatform().daemon().start(new FutureTask<>(() -> permits.runJob(user, scan, () -> {})));
+        while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+        return thread;
+    }
+
+    @Test
     void largeScanThatHangsLosesItsPermit() {
         LargeScanPermits permits = new LargeScanPermits(1, Duration.ofMillis(50));
         Supplier<Boolean> scan = () -> {
@@ -60,7 +96,7 @@ class PlanningQueueTest {
         };
 
         // The outer job has the only permit, and does not end before the inner one.
-        assertThat(permits.runJob(() -> scan.get() && permits.runJob(scan, () -> {}), () -> {}))
+        assertThat(permits.runJob("user", () -> scan.get() && permits.runJob("user", scan, () -> {}), () -> {}))
                 .isTrue();
     }
 
