@@ -140,7 +140,12 @@ final class CsvTotals {
         int pointIndex = Math.max(text.indexOf('.'), text.indexOf(','));
         double roundingError =
                 pointIndex < 0 ? 0 : (nonzeroCounts[index] + 1) * 5 * Math.pow(10, pointIndex - text.length());
-        return total != null && Math.abs(total - sums[index]) <= roundingError + absoluteSums[index] * 1e-9;
+        if (total == null) {
+            return false;
+        }
+        // Beside many signed fractions, any value is within the rounding error of their sum.
+        double tolerance = isDeclared() ? roundingError : Math.min(roundingError, Math.abs(total) / 10);
+        return Math.abs(total - sums[index]) <= tolerance + absoluteSums[index] * 1e-9;
     }
 
     private static @Nullable Double parseNumber(String text) {

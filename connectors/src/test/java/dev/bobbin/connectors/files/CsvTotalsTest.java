@@ -60,6 +60,12 @@ class CsvTotalsTest extends TextTableFixture {
     }
 
     @Test
+    void readsASupplierBesideManySignedFractions() throws IOException {
+        writeFile("a.csv", "name,variance\n" + "BP,1.5\nEni,-1.4\n".repeat(100) + "Total,0.5\nBP,1.5\nTotal,2.5\n");
+        assertThat(readRows()).hasSize(203);
+    }
+
+    @Test
     void declaredTotalsAreNeverReadAsData() throws IOException {
         writeFile("_schema.json", "{\"totalsRow\": true}");
         writeFile("a.csv", "name,unit,amount\nAnn,kg,1\nBob,kg,2\nTotal,kg,3\n");
