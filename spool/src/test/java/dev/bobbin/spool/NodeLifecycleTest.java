@@ -166,6 +166,25 @@ class NodeLifecycleTest extends SpoolTestBase {
         assertReadable(selectReplica(objects.get(2), 0), SMALL);
     }
 
+    @Test
+    void nearlyFullNodeCompactsAPartlyDeletedSegment() throws Exception {
+        List<SavedObject> objects =
+                IntStream.range(0, 10).mapToObj(i -> SMALL.write(cluster, i)).toList();
+        long objectBytes = getUsedBytes(0) / 10;
+        var _ = TestObject.generate(1, 1, 64, 100_000).write(cluster, 10);
+        long usedBytes = getUsedBytes(0);
+        cluster.stopNode(0);
+        cluster.startNode(0, Map.of("spool.capacity", usedBytes * 11 / 10 + "B"));
+
+        cluster.sendCommand(
+                0,
+                new DeleteObjects(
+                        1, objects.stream().limit(3).map(SavedObject::attemptId).toList()));
+
+        waitUntil(() -> getUsedBytes(0) == usedBytes - 3 * objectBytes);
+        assertReadable(selectReplica(objects.getLast(), 0), SMALL);
+    }
+
     /** Whatever happens to a segment's bytes, the node starts, and every object that it lists is intact. */
     @Test
     void recoverySurvivesMutatedSegments() throws Exception {

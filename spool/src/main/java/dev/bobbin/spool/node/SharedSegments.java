@@ -49,20 +49,24 @@ final class SharedSegments {
     }
 
     /**
-     * Moves the replicas out of idle segments that are mostly deleted, which deletes those segments.
+     * Moves the replicas out of idle segments that are mostly deleted, which deletes those segments. On a nearly full node, an
+     * eighth suffices.
      *
      * @param bodyReader returns a replica's verified blocks and index in a buffer that this method releases, or empty if it is gone
      */
     void compact(Function<StoredReplica, Optional<ByteBuf>> bodyReader) throws IOException {
         DiskSpace space = directory.getSpace();
         boolean spaceShort = space.getUsedBytes() > space.getCapacityBytes() / 2;
+        boolean nearlyFull = space.getUsedBytes() > 0.8 * space.getCapacityBytes();
         for (Segment segment : directory.getSegments(SegmentDirectory.Kind.SHARED)) {
             List<StoredReplica> replicas = segment.getReplicas();
             long liveBytes = replicas.stream()
                     .mapToLong(replica -> replica.getHeader().getStoredBytes())
                     .sum();
             boolean idle = segment.getIdleNanos() > compactionDelay.toNanos();
-            if (2 * liveBytes < segment.getSizeBytes() && (idle || spaceShort)) {
+            long deletedBytes = segment.getSizeBytes() - liveBytes;
+            if ((deletedBytes > liveBytes && (idle || spaceShort))
+                    || (deletedBytes > segment.getSizeBytes() / 8 && idle && nearlyFull)) {
                 retireSegment(segment);
                 moveReplicas(replicas, bodyReader);
             }
