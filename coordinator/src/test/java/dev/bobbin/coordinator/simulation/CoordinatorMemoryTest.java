@@ -27,6 +27,9 @@ class CoordinatorMemoryTest {
     void queriesOfAUserAtTheLimitStayForTheirWholeRetention() {
         options.properties.put("query.statement-memory", "256kB");
         SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient other = runQuery(cluster, SMALL_QUERY, "other");
+        SimulatedClient unread = cluster.submit(SMALL_QUERY, createSession("loader"));
+        unread.abandonsResult = true;
         SimulatedClient failed = runQuery(
                 cluster,
                 QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withBehavior(Behavior.OVERSIZED_TASK)),
@@ -44,6 +47,9 @@ class CoordinatorMemoryTest {
                 .filteredOn(status -> status.failure() != null)
                 .extracting(QueryStatus::queryId)
                 .contains(failed.queryId);
+        assertThat(cluster.getLeaderRequests().listQueries())
+                .extracting(QueryStatus::queryId)
+                .contains(other.queryId, unread.queryId);
 
         cluster.events.runFor(2 * 60_000);
         assertThat(runQuery(cluster, SMALL_QUERY, "loader").failure).isNull();
