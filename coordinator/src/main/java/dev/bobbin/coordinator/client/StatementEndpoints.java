@@ -142,8 +142,7 @@ final class StatementEndpoints {
         long readerId = random.nextLong(Delivery.SUBMITTER_READER_ID + 1, Long.MAX_VALUE);
         ServiceCalls.await(service.openReader(status.queryId(), readerId));
         openResults.reopen(status.queryId());
-        return createResponse(call, status, QueryState.RUNNING.name())
-                .continueAt(getPageUri(call, status, readerId, 0));
+        return createResponse(call, status, status.state().name()).continueAt(getPageUri(call, status, readerId, 0));
     }
 
     private HttpReply answerPoll(HttpCall call) throws InterruptedException {

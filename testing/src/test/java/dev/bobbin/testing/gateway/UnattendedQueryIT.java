@@ -327,4 +327,15 @@ class UnattendedQueryIT {
             assertThat(statement.execute("SELECT 1")).isTrue();
         }
     }
+
+    @Test
+    void attachDoesNotReportAFinishedQueryAsRunning() throws SQLException {
+        String queryId = submitQuery("SELECT 1");
+        Await.until(() -> getSummary(queryId).required("state").asString().equals("FINISHED"));
+
+        JsonNode response = client.poll(client.post("CALL system.runtime.attach_query('%s')".formatted(queryId)));
+
+        assertThat(response.requiredAt("/stats/state").asString()).isEqualTo("FINISHED");
+        client.finish(response);
+    }
 }
