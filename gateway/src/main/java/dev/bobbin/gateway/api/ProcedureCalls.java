@@ -51,9 +51,7 @@ public final class ProcedureCalls {
     ClientStatement resolveKillTarget(ClientStatement statement) {
         return RuntimeProcedure.KILL_QUERY
                 .findQueryId(statement.sql(), statement.session().preparedStatements())
-                .flatMap(target -> queries.findClusterQueryId(target)
-                        .map(id -> statement.sql().replace(target.value(), id.value())))
-                .map(sql -> new ClientStatement(sql, statement.baseUri(), statement.headers(), statement.session()))
+                .flatMap(target -> queries.findClusterQueryId(target).map(id -> statement.replaceQueryId(target, id)))
                 .orElse(statement);
     }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.http.OutgoingRequest;
@@ -31,6 +32,11 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
 
     /** @throws BobbinException if a session header is missing or malformed */
     public static ClientStatement create(String sql, String baseUri, HttpFields requestHeaders) {
+        return create(sql, baseUri, requestHeaders, System.currentTimeMillis());
+    }
+
+    private static ClientStatement create(
+            String sql, String baseUri, HttpFields requestHeaders, long startEpochMillis) {
         checkLength(ProtocolHeaders.USER, requestHeaders.get(ProtocolHeaders.USER));
         requestHeaders
                 .getValuesList(ProtocolHeaders.ROUTING_GROUP)
@@ -43,7 +49,7 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
                 .map(field -> new Header(field.getName(), Strings.nullToEmpty(field.getValue())))
                 .toList();
         return new ClientStatement(
-                sql, baseUri, headers, SessionHeaders.parseSession(requestHeaders, System.currentTimeMillis(), 0));
+                sql, baseUri, headers, SessionHeaders.parseSession(requestHeaders, startEpochMillis, 0));
     }
 
     private static void checkLength(String headerName, @Nullable String value) {
@@ -62,6 +68,19 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
                 baseUri,
                 createFields().add(ProtocolHeaders.SESSION, SessionProperties.DETACHED.name() + "=true"));
         return detached.withHeader(ProtocolHeaders.SUBMIT_ONLY, "true");
+    }
+
+    /** Replaces {@code oldId} in the text and in the prepared statements. URL encoding does not change a query ID. */
+    public ClientStatement replaceQueryId(QueryId oldId, QueryId newId) {
+        HttpFields.Mutable fields = HttpFields.build();
+        for (Header header : headers) {
+            fields.add(
+                    header.name(),
+                    header.name().equalsIgnoreCase(ProtocolHeaders.PREPARED_STATEMENT)
+                            ? header.value().replace(oldId.value(), newId.value())
+                            : header.value());
+        }
+        return create(sql.replace(oldId.value(), newId.value()), baseUri, fields, session.startEpochMillis());
     }
 
     /** Adds a header for the cluster. {@link #session} does not change. */

@@ -15,6 +15,8 @@ import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.store.StoredJson;
 import dev.bobbin.gateway.util.Deadline;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +32,8 @@ import org.eclipse.jetty.http.HttpFields;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The gateway's queue and its limits, over two gateways that share an embedded store. */
@@ -192,8 +196,9 @@ class GatewayQueueTest {
         Await.until(() -> getId(client.poll(kill)).endsWith("_c1"));
     }
 
-    @Test
-    void aKillByTheIdInTheQueueWaitsForTheLeaderOfItsTarget() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKillByTheIdInTheQueueWaitsForTheLeaderOfItsTarget(boolean prepared) {
         start(Map.of());
         client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
         client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
@@ -202,12 +207,18 @@ class GatewayQueueTest {
         Await.until(() -> getId(client.poll(queued)).endsWith("_c1"));
         deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
         String call = "CALL system.runtime.kill_query('%s', 'message')";
-        JsonNode kill = client.post(call.formatted(getId(queued)));
+        String sql = call.formatted(getId(queued));
+        JsonNode kill = prepared
+                ? client.withHeader("X-Trino-Prepared-Statement", "k=" + URLEncoder.encode(sql, StandardCharsets.UTF_8))
+                        .post("EXECUTE k")
+                : client.post(sql);
         deployment.clusters.getFirst().setLeader(1);
 
         JsonNode last = client.finish(kill);
         assertThat(last.has("error")).isFalse();
-        assertThat(deployment.getQuery(last).sql).isEqualTo(call.formatted(getId(client.poll(queued))));
+        ScriptedQuery query = deployment.getQuery(last);
+        assertThat(prepared ? query.session.preparedStatements().get("k") : query.sql)
+                .isEqualTo(call.formatted(getId(client.poll(queued))));
     }
 
     @Test
