@@ -1,11 +1,18 @@
 package dev.bobbin.gateway.api;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.StatementEffect;
+import io.trino.grammar.sql.SqlBaseLexer;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.Token;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -17,6 +24,11 @@ import tools.jackson.databind.node.ObjectNode;
 final class OutcomeFilter {
     private static final String OMITTED_PLAN =
             "The change is committed. Its plan is omitted, because the credentials are no longer valid";
+
+    private static final Pattern ANALYZED_WRITE = Pattern.compile(
+            "EXPLAIN ANALYZE (VERBOSE )?(INSERT|UPDATE|DELETE|MERGE|CREATE|ALTER|TRUNCATE)\\b",
+            Pattern.CASE_INSENSITIVE);
+    private static final int ANALYZED_WRITE_TOKEN_COUNT = 4;
 
     private record ErrorName(String errorName) {}
 
@@ -58,6 +70,21 @@ final class OutcomeFilter {
             return Optional.of(reply);
         }
         return StatementEffect.CHANGE.name().equals(effect) ? Optional.of(omitPlan(reply)) : Optional.empty();
+    }
+
+    /** Marks the reply of a 0.2.0 leader to EXPLAIN ANALYZE of a write, the only change whose result has no {@code updateType}. */
+    static HttpReply addMissingEffect(HttpReply reply, String sql) {
+        SqlBaseLexer lexer = new SqlBaseLexer(CharStreams.fromString(sql));
+        lexer.removeErrorListeners();
+        String prefix = Stream.generate(lexer::nextToken)
+                .filter(token -> token.getChannel() == Token.DEFAULT_CHANNEL)
+                .limit(ANALYZED_WRITE_TOKEN_COUNT)
+                .map(Token::getText)
+                .collect(joining(" "));
+        return !reply.headers().contains(ProtocolHeaders.EFFECT)
+                        && ANALYZED_WRITE.matcher(prefix).lookingAt()
+                ? reply.withHeader(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name())
+                : reply;
     }
 
     /** Replaces the result of EXPLAIN ANALYZE. */

@@ -79,6 +79,10 @@ public final class PendingStarts implements AutoCloseable {
         }
     }
 
+    boolean hasStart(QueryId queryId) {
+        return undelivered.stream().anyMatch(start -> start.queryId().equals(queryId));
+    }
+
     private void deliverStarts() throws InterruptedException {
         // Delivery comes first, so that it does not depend on the store.
         List<Start> delivered = new ArrayList<>();

@@ -37,6 +37,7 @@ import dev.bobbin.http.ResponseBudget;
 import dev.bobbin.http.Routes;
 import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
+import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.ServerInfo;
 import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.http.protocol.SubmissionTokens;
@@ -237,12 +238,9 @@ public final class StatementProxy {
         ResponseBudget.Lease lease = call.openLease(pageBudget, principal.user());
         OutgoingRequest request = createRequest(call, client).withResponseAdmission(lease::tryResize);
         Cluster cluster = getOwner(call.getQueryId());
-        Optional<HttpReply> reply = cluster.getLeader()
-                .send(
-                        request,
-                        Deadline.after(holdTime),
-                        () -> cancellations.deliverBeforePoll(call.getQueryId())
-                                && dispatcher.admitStart(cluster, call.getQueryId(), request.headers()));
+        Optional<HttpReply> reply = client.expired() && cluster.mayHaveLegacyLeader()
+                ? sendLegacyExpiredPoll(call, cluster, request, principal)
+                : sendPoll(call, cluster, request, Deadline.after(holdTime));
         if (reply.isEmpty()) {
             if (call.getPath().endsWith("/0") && !client.expired()) {
                 starts.addStart(cluster, call.getQueryId(), request.headers());
@@ -272,6 +270,40 @@ public final class StatementProxy {
                     .orElseThrow(() -> authenticator.createRefusal(call)));
         }
         return relay(reply.get());
+    }
+
+    private Optional<HttpReply> sendPoll(HttpCall call, Cluster cluster, OutgoingRequest request, Deadline deadline)
+            throws InterruptedException {
+        return cluster.getLeader()
+                .send(
+                        request,
+                        deadline,
+                        () -> cancellations.deliverBeforePoll(call.getQueryId())
+                                && dispatcher.admitStart(cluster, call.getQueryId(), request.headers()));
+    }
+
+    /** A leader of release 0.2.0 starts a statement on any poll and reports no effect, so the query's summary decides both. */
+    private Optional<HttpReply> sendLegacyExpiredPoll(
+            HttpCall call, Cluster cluster, OutgoingRequest request, Principal principal) throws InterruptedException {
+        record Report(QuerySummary summary) {}
+
+        Deadline deadline = Deadline.after(holdTime);
+        boolean startPending = starts.hasStart(call.getQueryId());
+        Optional<HttpReply> report = cluster.getLeader()
+                .send(QueryApi.createRequest("GET", call.getQueryId().value(), principal), deadline);
+        if (report.isEmpty() || report.get().status() != HttpStatus.OK_200) {
+            return report;
+        }
+        QuerySummary summary = report.get().parseJson(Report.class).summary();
+        if (!QuerySummary.UNPOLLED_REASON.equals(summary.waitReason())) {
+            return sendPoll(call, cluster, request, deadline)
+                    .map(reply -> OutcomeFilter.addMissingEffect(reply, summary.sql()));
+        }
+        if (!startPending) {
+            throw authenticator.createRefusal(call);
+        }
+        Thread.sleep(MAX_POLL_WAIT);
+        return Optional.empty();
     }
 
     /** Clients do not pause between polls, so the reply that repeats the poll waits until the page has room. */

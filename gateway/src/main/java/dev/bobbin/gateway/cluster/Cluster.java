@@ -132,6 +132,11 @@ public final class Cluster implements AutoCloseable {
         return firstListing.getCount() == 0;
     }
 
+    /** Returns false only if the latest listing came from a leader of a release after 0.2.0. */
+    public boolean mayHaveLegacyLeader() {
+        return !hasListing() || unreadResultsUnknown;
+    }
+
     /**
      * Waits briefly for the first listing if the leader is known. Returns whether limits may rely on {@link #getLiveQueries}: the
      * cluster has been listed, or it has no leader after {@code LEADER_DISCOVERY_TIMEOUT}.

@@ -21,26 +21,41 @@ import com.nimbusds.jwt.SignedJWT;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.gateway.cluster.LeaderReport;
 import dev.bobbin.gateway.security.Authenticator;
 import dev.bobbin.gateway.security.PasswordFile;
+import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.HttpServer;
 import dev.bobbin.http.InternalToken;
+import dev.bobbin.http.Routes;
+import dev.bobbin.http.protocol.CoordinatorPaths;
+import dev.bobbin.http.protocol.QueryListing;
+import dev.bobbin.http.protocol.QuerySummary;
+import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Each access rule of the gateway, with the request that it refuses. */
@@ -259,6 +274,78 @@ class GatewaySecurityTest {
         JsonNode queued = erin.post("INSERT");
         assertThat(getId(queued)).endsWith("_gateway");
         assertThat(expired.getStatus("GET", getNextPath(queued))).isEqualTo(401);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "INSERT INTO t VALUES 1, false, 401",
+        "/* comment */ explain analyze verbose INSERT INTO t VALUES 1, true, 200",
+        "EXPLAIN ANALYZE DELETE FROM t, true, 200",
+        "EXPLAIN INSERT INTO t VALUES 1, true, 401",
+        "EXPLAIN ANALYZE SELECT 1, true, 401",
+        "SELECT 1, true, 401"
+    })
+    void anExpiredTokenHasTheSameAccessOnALegacyCluster(
+            String sql, boolean started, int expectedStatus, @TempDir Path legacyDirectory) throws JOSEException {
+        checkLegacyExpiredPoll(sql, started, expectedStatus, legacyDirectory);
+    }
+
+    @Test
+    @ExpectedFailure("expired-token-on-old-cluster")
+    void anExpiredTokenFollowsAPreparedAnalyzedWriteOnALegacyCluster(@TempDir Path legacyDirectory)
+            throws JOSEException {
+        checkLegacyExpiredPoll("EXECUTE IMMEDIATE 'EXPLAIN ANALYZE DELETE FROM t'", true, 200, legacyDirectory);
+    }
+
+    /** Like a leader of release 0.2.0, the server runs the statement on any poll, and reports no effect. */
+    private static void checkLegacyExpiredPoll(String sql, boolean started, int expectedStatus, Path legacyDirectory)
+            throws JOSEException {
+        QueryId queryId = new QueryId("q_c1");
+        QuerySummary summary = QuerySummary.ofQueued(
+                queryId, Session.of("alice", null, null, 0), sql, started ? null : QuerySummary.UNPOLLED_REASON);
+        AtomicBoolean polled = new AtomicBoolean();
+        Routes routes = new Routes();
+        routes.add(
+                "GET",
+                CoordinatorPaths.CLUSTER,
+                _ -> HttpReply.ofJson(new LeaderReport("c1", "coordinator", true, true, 1, null, 8, 0, 0, 0)));
+        routes.add(
+                "GET",
+                CoordinatorPaths.QUERIES,
+                _ -> HttpReply.ofJson(new QueryListing(0, List.of(), null, null, null)));
+        routes.add(
+                "GET",
+                CoordinatorPaths.QUERIES + "/" + queryId,
+                _ -> HttpReply.ofJson(Map.of("summary", summary, "sql", sql)));
+        routes.add("GET", StatementResponse.PAGE_PATH, call -> {
+            polled.set(true);
+            StatementResponse response = new StatementResponse(call.getBaseUri(), queryId, "FINISHED");
+            response.setRows("[[\"secret\"]]".getBytes(UTF_8));
+            return response.succeed();
+        });
+        try (HttpServer server = HttpServer.start(
+                        Configuration.of(Map.of("node.http-port", "0")),
+                        routes,
+                        new HttpServer.Options(false, Duration.ZERO, null));
+                ScriptedDeployment legacy = new ScriptedDeployment(legacyDirectory, 0, deployment.properties)) {
+            legacy.properties.put("gateway.clusters", "c1=http://127.0.0.1:" + server.getPort());
+            RawClient gateway = legacy.startGateway("gateway");
+            Await.until(() -> gateway.getStatus("GET", "/health/ready") == 200);
+            RawClient expired = new RawClient(
+                    gateway.http(),
+                    gateway.server(),
+                    createExpiredClient("alice", signingKey).headers());
+
+            HttpResponse<String> response = expired.send(
+                    "GET",
+                    StatementResponse.PAGE_PATH
+                            .replace("{queryId}", queryId.value())
+                            .replaceAll("\\{\\w+}", "0"),
+                    "");
+            assertThat(polled.get()).isEqualTo(started);
+            assertThat(response.statusCode()).isEqualTo(expectedStatus);
+            assertThat(response.body()).doesNotContain("secret");
+        }
     }
 
     @Test
