@@ -6,4 +6,4 @@
 - **Fix:** The gateway puts the saved SQL into a truncated report. `RetainedTexts` counts only the time in which a gateway probes the leader.
 - **Failed attempts:** None.
 - **Cost:** The gateway parses each report that it relays. For such a user, a report that an outage of the store, a failover or a backlog delays by over 5 s can still have the truncated text, since keeping it would refuse new statements.
-- **Test:** `GatewayHistoryTest.reportsTheSavedSqlAfterTheClusterHasTruncatedIt`, `CoordinatorMemoryTest.textsStayUntilAGatewayCouldCopyThem`.
+- **Test:** `GatewayHistoryTest.reportsTheSavedSqlAfterTheClusterHasTruncatedIt`, `CoordinatorMemoryTest.textsStayUntilAGatewayCouldCopyThem`. `textStaysForAGatewayThatCopiesItLate` is an expected failure.

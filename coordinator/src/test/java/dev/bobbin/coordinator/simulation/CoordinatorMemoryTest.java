@@ -6,6 +6,7 @@ import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -109,6 +110,24 @@ class CoordinatorMemoryTest {
 
         cluster.events.runFor(5000);
         assertThat(sqlLength.getAsInt()).isEqualTo(256);
+    }
+
+    @Test
+    @ExpectedFailure("history-shows-truncated-sql")
+    void textStaysForAGatewayThatCopiesItLate() {
+        options.properties.put("query.statement-memory", "256kB");
+        options.sqlPaddingLength = 100_000;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = runQuery(cluster, SMALL_QUERY, "loader");
+
+        cluster.events.runFor(20_000);
+
+        assertThat(cluster.getLeaderRequests()
+                        .getStatus(client.queryId)
+                        .join()
+                        .sql()
+                        .length())
+                .isGreaterThan(100_000);
     }
 
     @Test
