@@ -19,6 +19,7 @@ final class CsvTotals {
     private final double[] sums;
     private final double[] absoluteSums;
     private final long[] nonzeroCounts;
+    private boolean hasRepeatedLabel;
 
     CsvTotals(TextFile file, TextOptions options, int columnCount) {
         this.file = file;
@@ -39,6 +40,7 @@ final class CsvTotals {
         if (rows.isEmpty() || (!isDeclared() && rows.stream().noneMatch(this::hasLabel))) {
             return OptionalLong.empty();
         }
+        hasRepeatedLabel = rows.stream().filter(this::hasLabel).count() > 1;
         addRows(delimiter, dataOffset, rows.getFirst().offset());
         for (Cells row : rows.subList(0, rows.size() - 1)) {
             if (hasLabel(row) && (isDeclared() ? hasSum(row) : hasSumOfSeveralValues(row) && hasOnlySums(row))) {
@@ -144,7 +146,9 @@ final class CsvTotals {
             return false;
         }
         // Beside many signed fractions, any value is within the rounding error of their sum.
-        double tolerance = isDeclared() ? roundingError : Math.min(roundingError, Math.abs(total) / 10);
+        // A repeated label may be a name.
+        double tolerance =
+                isDeclared() || !hasRepeatedLabel ? roundingError : Math.min(roundingError, Math.abs(total) / 10);
         return Math.abs(total - sums[index]) <= tolerance + absoluteSums[index] * 1e-9;
     }
 

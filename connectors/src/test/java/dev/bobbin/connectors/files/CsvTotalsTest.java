@@ -31,6 +31,7 @@ class CsvTotalsTest extends TextTableFixture {
             {"nullValues": ["NaN"]}                     | n,amount~a,1~b,2~c,NaN~Total,3
             {"nullValues": ["NA"]}                      | n,d,amount~a,x,1~b,y,2~Total,NA,3
             {}                                          | n,amount~a,1~b,99999~Total,1e+05
+            {}                                          | n,amount~a,0.1~b,0.2~c,0.3~d,0.1~Total,0.8
             """)
     void refusesTotalsBesideFootersAndNulls(String declaration, String lines) throws IOException {
         writeFile("_schema.json", declaration);
