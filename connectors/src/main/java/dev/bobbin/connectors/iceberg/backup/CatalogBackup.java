@@ -106,6 +106,7 @@ public record CatalogBackup(PointerStore store, FileStorage storage, Warehouse w
                 directory.toString(), files.stream().map(Path::toString).collect(Collectors.toSet()));
         checkpoint.writer().accept(Files.createDirectories(directory));
         warehouse.recordOrigin(directory);
+        new RelationCopier(storage, warehouse, directory).copyOriginMarkers();
         Path external = directory.resolve(RelationCopier.EXTERNAL_DIRECTORY);
         return new Summary(
                 checkpoint.pointers().size(),

@@ -22,6 +22,11 @@ record DatabaseOrigin(String databaseId, String address, String location) {
     static final String TABLE_DEFINITION = "CREATE TABLE IF NOT EXISTS " + TABLE
             + " (catalog_name VARCHAR(255) PRIMARY KEY, database_id TEXT NOT NULL, address TEXT NOT NULL, location TEXT NOT NULL)";
 
+    /** Gives each catalog {@link #UNKNOWN} in a new table, since a missing row means that an operator has declared the original. */
+    static final String INITIAL_ROWS_INSERT =
+            "INSERT INTO %1$s (catalog_name, %2$s) SELECT DISTINCT catalog_name, '', '', '' FROM iceberg_tables WHERE NOT EXISTS (SELECT 1 FROM %1$s) ON CONFLICT DO NOTHING"
+                    .formatted(TABLE, COLUMNS);
+
     /**
      * Returns whether {@code current} is this catalog and no copy. An upgrade or a restore of the database changes only its ID, and a
      * failover only its address. A clone on another machine can keep both, so another location always means a copy.

@@ -124,14 +124,10 @@ final class JdbcOrigins {
         return isOutdated && writeRow(current);
     }
 
-    /** Each existing catalog gets {@link DatabaseOrigin#UNKNOWN}, since a missing row means that an operator has declared the original. */
     private void createTable() {
-        String sql =
-                "INSERT INTO %s (catalog_name, %s) SELECT DISTINCT catalog_name, '', '', '' FROM iceberg_tables WHERE true ON CONFLICT DO NOTHING"
-                        .formatted(DatabaseOrigin.TABLE, DatabaseOrigin.COLUMNS);
         var _ = database.runTransaction(connection -> {
             JdbcDatabase.executeUpdate(connection, DatabaseOrigin.TABLE_DEFINITION);
-            JdbcDatabase.executeUpdate(connection, sql);
+            JdbcDatabase.executeUpdate(connection, DatabaseOrigin.INITIAL_ROWS_INSERT);
             return true;
         });
     }

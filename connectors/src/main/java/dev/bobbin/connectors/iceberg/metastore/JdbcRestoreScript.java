@@ -41,6 +41,7 @@ record JdbcRestoreScript(
             DELETE FROM iceberg_namespace_properties WHERE catalog_name = %1$s;
             """.formatted(quoteValue(catalog), hasViews ? ", iceberg_type VARCHAR(5)" : ""));
         script.append(DatabaseOrigin.TABLE_DEFINITION + ";\n")
+                .append(DatabaseOrigin.INITIAL_ROWS_INSERT + ";\n")
                 .append("DELETE FROM %s WHERE catalog_name = %s;\n"
                         .formatted(DatabaseOrigin.TABLE, quoteValue(catalog)))
                 .append(formatInsert(

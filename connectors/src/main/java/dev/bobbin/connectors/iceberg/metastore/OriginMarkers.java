@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
  * warehouse and outside its own.
  */
 record OriginMarkers(JdbcDatabase database, String catalog, FileStorage storage) {
+    static final String DIRECTORY_NAME = ".bobbin-origins";
+
     private static final Logger LOG = LoggerFactory.getLogger(OriginMarkers.class);
     private static final Pattern SCHEME = Pattern.compile("\\w+:/*");
     private static final Pattern MARKER_KEY = Pattern.compile("/([^/.]+)\\.[^/]+$");
@@ -99,7 +101,8 @@ record OriginMarkers(JdbcDatabase database, String catalog, FileStorage storage)
 
     /** The catalogs of one database share its ledger. */
     private String getDirectory(String root) {
-        return root + "/.bobbin-origins/" + Hashing.farmHashFingerprint64().hashString(catalog, UTF_8);
+        return root + "/" + DIRECTORY_NAME + "/"
+                + Hashing.farmHashFingerprint64().hashString(catalog, UTF_8);
     }
 
     private boolean hasKeyInLedger(String markerLocation) {

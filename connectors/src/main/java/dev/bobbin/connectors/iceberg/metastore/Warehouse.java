@@ -40,6 +40,14 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
         }
     }
 
+    /** Returns the locations of the {@link OriginMarkers} of all catalogs that use this root. */
+    public List<String> listOriginMarkers(FileStorage storage) {
+        return root == null || holdsAllTables
+                ? List.of()
+                : List.copyOf(storage.listAllFiles(root + "/" + OriginMarkers.DIRECTORY_NAME)
+                        .keySet());
+    }
+
     String getRoot() {
         if (root == null) {
             throw new BobbinException(
