@@ -1,8 +1,6 @@
 package dev.bobbin.connectors.iceberg;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -10,17 +8,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.MappedField;
-import org.apache.iceberg.mapping.MappedFields;
-import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 
@@ -107,81 +102,28 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
     }
 
     /** Returns whether the name has left {@code fieldId}, after which it can return to {@code mappedFieldId} without a record. */
-    boolean mayBeReverted(Schema schema) {
+    private boolean mayBeReverted(Schema schema) {
         return differsFromMapping() && !hasName(schema, fieldId);
     }
 
-    /** Returns the move of this name to the field that has it in {@code schema}, if that is one of this move's two fields. */
-    Optional<MovedName> findMoveInSchema(Schema schema) {
-        return IntStream.of(fieldId, mappedFieldId)
-                .filter(id -> hasName(schema, id))
-                .mapToObj(id -> of(mappedFieldId, id, name, Long.MIN_VALUE))
-                .findFirst();
+    /** Returns whether {@code schema} and {@code mapping} still have the name where this move left it. */
+    boolean isInEffect(Schema schema, NameMapping mapping) {
+        MappedField mapped = mapping.find(mappedFieldId);
+        return hasName(schema, fieldId) && mapped != null && mapped.names().contains(name);
     }
 
     private boolean hasName(Schema schema, int id) {
         Types.NestedField field = schema.findField(id);
-        return field != null && field.name().toLowerCase(Locale.ROOT).equals(name.toLowerCase(Locale.ROOT));
+        return field != null && matchesName(field.name());
+    }
+
+    boolean matchesName(String otherName) {
+        return otherName.toLowerCase(Locale.ROOT).equals(name.toLowerCase(Locale.ROOT));
     }
 
     /** In format version 1, any other snapshot may precede the move without being in a stored group. */
-    private static boolean hasAddedFiles(Snapshot snapshot) {
+    static boolean hasAddedFiles(Snapshot snapshot) {
         return snapshot.summary() != null
                 && PropertyUtil.propertyAsLong(snapshot.summary(), SnapshotSummary.ADDED_FILES_PROP, 0) > 0;
-    }
-
-    /**
-     * Gives each name to the field of its last move. A move is void once another engine has moved the name in the mapping itself.
-     *
-     * @param moves oldest first
-     */
-    static MappedFields moveNames(MappedFields mapping, List<MovedName> moves, Schema schema) {
-        if (moves.isEmpty()) {
-            return mapping;
-        }
-        List<MappedField> fields =
-                mapping.fields().stream().filter(field -> field.id() != null).toList();
-        ListMultimap<Integer, String> names = ArrayListMultimap.create();
-        for (MappedField field : fields) {
-            for (String name : field.names()) {
-                names.put(
-                        moves.reversed().stream()
-                                .filter(move -> move.mappedFieldId() == field.id()
-                                        && move.name().equals(name))
-                                .map(MovedName::fieldId)
-                                .findFirst()
-                                .orElse(field.id()),
-                        name);
-            }
-        }
-        List<MappedField> movedFields = new ArrayList<>();
-        for (MappedField field : fields) {
-            movedFields.add(MappedField.of(
-                    field.id(),
-                    names.removeAll(field.id()),
-                    field.nestedMapping() == null ? null : moveNames(field.nestedMapping(), moves, schema)));
-        }
-        // A field that has only moved names has none in the stored mapping, and PyIceberg removes such entries.
-        for (MovedName move : moves) {
-            Types.NestedField field = schema.findField(move.fieldId());
-            if (field != null
-                    && mapping.field(move.mappedFieldId()) != null
-                    && mapping.field(move.fieldId()) == null
-                    && fields.stream()
-                            .flatMap(sibling -> sibling.names().stream())
-                            .noneMatch(field.name()::equalsIgnoreCase)) {
-                names.put(move.fieldId(), field.name());
-            }
-        }
-        for (int id : names.keySet()) {
-            Types.NestedField field = schema.findField(id);
-            if (field != null) {
-                movedFields.add(MappedField.of(
-                        id,
-                        names.get(id),
-                        MappingUtil.create(new Schema(field)).find(id).nestedMapping()));
-            }
-        }
-        return MappedFields.of(movedFields);
     }
 }

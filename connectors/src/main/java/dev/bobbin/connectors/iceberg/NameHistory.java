@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -18,6 +19,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.types.TypeUtil;
 
 /**
  * How the meaning of a table's name mapping has changed with its schema, so that each imported file is read by the names that the
@@ -112,41 +114,39 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
                 listValues(table, SNAPSHOT_GROUP_PREFIX));
     }
 
-    /** Returns whether the mapping of a file that has {@code sequenceNumber} may depend on the table's schema at its import. */
-    public boolean needsImportSchema(Schema schema, long sequenceNumber) {
-        return MovedName.selectLastMoves(selectMovesBefore(sequenceNumber)).stream()
-                .anyMatch(move -> sequenceNumber <= move.lastUndatedNumber() || move.mayBeReverted(schema));
+    /** Returns whether a name was reused before the import of a file that has {@code sequenceNumber}. */
+    public boolean needsImportSchema(long sequenceNumber) {
+        return selectMovesBefore(sequenceNumber).stream().anyMatch(MovedName::differsFromMapping);
     }
 
-    /** Returns the fields that the moved names had in {@code importSchema}, for a file that has {@code sequenceNumber}. */
-    public List<MovedName> listMovesAtImport(Schema importSchema, long sequenceNumber) {
-        return selectMovesBefore(sequenceNumber).stream()
-                .flatMap(move -> move.findMoveInSchema(importSchema).stream())
-                .distinct()
+    /** Returns the fields that have the reused names in {@code importSchema}. */
+    public List<ImportedName> listNamesAtImport(Schema importSchema) {
+        Map<Integer, Integer> parentIds = TypeUtil.indexParents(importSchema.asStruct());
+        return TypeUtil.indexById(importSchema.asStruct()).values().stream()
+                .filter(field -> movedNames.stream()
+                        .anyMatch(move -> move.differsFromMapping() && move.matchesName(field.name())))
+                .map(field -> new ImportedName(
+                        parentIds.getOrDefault(field.fieldId(), ImportedName.ROOT_ID),
+                        field.name().toLowerCase(Locale.ROOT),
+                        field.fieldId()))
                 .toList();
     }
 
     /**
-     * Returns the mapping for a file that has {@code sequenceNumber}. If the file may precede or follow a move, it returns both.
+     * Returns the mapping for a file that has {@code sequenceNumber}, or several if the field of a name is uncertain.
      *
-     * @param movesAtImport from {@link #listMovesAtImport}, or empty if the schema at the import is unknown
+     * @param namesAtImport from {@link #listNamesAtImport}, or empty if the schema at the import is unknown
      */
     public List<MappedFields> listMappings(
-            MappedFields mapping, Schema schema, long sequenceNumber, List<MovedName> movesAtImport) {
-        MappedFields existingNames = MappedName.removeNames(
-                mapping,
-                addedNames.stream()
-                        .filter(name -> sequenceNumber <= name.lastSequenceNumber())
-                        .toList());
-        List<MovedName> certainMoves = movedNames.stream()
-                .filter(move -> sequenceNumber > move.lastUndatedNumber())
+            MappedFields mapping, Schema schema, long sequenceNumber, List<ImportedName> namesAtImport) {
+        List<MappedName> laterNames = addedNames.stream()
+                .filter(name -> sequenceNumber <= name.lastSequenceNumber())
                 .toList();
-        return Stream.of(certainMoves, selectMovesBefore(sequenceNumber))
-                .distinct()
-                .map(moves -> MovedName.moveNames(
-                        existingNames,
-                        Stream.concat(moves.stream(), movesAtImport.stream()).toList(),
-                        schema))
+        List<MappedFields> mappings = movedNames.isEmpty()
+                ? List.of(mapping)
+                : new FileNameResolver(movedNames, schema, sequenceNumber, namesAtImport).listMappings(mapping);
+        return mappings.stream()
+                .map(moved -> MappedName.removeNames(moved, laterNames))
                 .toList();
     }
 

@@ -1,7 +1,7 @@
 package dev.bobbin.connectors.iceberg.scan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.bobbin.connectors.iceberg.MovedName;
+import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.connectors.storage.FileEntry;
 import dev.bobbin.core.vector.Value;
 import java.util.List;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param importId differs between files that were added to tables under one location; likewise in delete files
  * @param sequenceNumber from {@link ManifestScanner#getSequenceNumber}
- * @param movesAtImport from {@link ManifestScanner#listMovesAtImport}
+ * @param namesAtImport from {@link ManifestScanner#listNamesAtImport}
  * @param partitionValues by the ID of the source field, for identity partitions
  * @param omittedFieldIds the source fields whose values are too long for {@code partitionValues}
  * @param deletes null if there are too many
@@ -26,7 +26,7 @@ public record IcebergSplit(
         FileEntry file,
         long importId,
         long sequenceNumber,
-        List<MovedName> movesAtImport,
+        List<ImportedName> namesAtImport,
         long start,
         long end,
         SortedMap<Integer, Value> partitionValues,

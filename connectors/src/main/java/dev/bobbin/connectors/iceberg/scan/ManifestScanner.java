@@ -7,9 +7,9 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.connectors.iceberg.LibraryThreads;
 import dev.bobbin.connectors.iceberg.ManifestEntries;
-import dev.bobbin.connectors.iceberg.MovedName;
 import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
@@ -73,7 +73,7 @@ public final class ManifestScanner {
     private final FileIO files;
     private final @Nullable Snapshot snapshot;
     private final Supplier<Map<String, Long>> groupSequenceNumbers = Suppliers.memoize(this::readGroupSequenceNumbers);
-    private final Supplier<Map<String, Schema>> importSchemas = Suppliers.memoize(this::readImportSchemas);
+    private final Supplier<Map<String, List<ImportedName>>> importedNames = Suppliers.memoize(this::readImportedNames);
 
     public ManifestScanner(SnapshotDescriptor descriptor, FileIO files) {
         this.descriptor = descriptor;
@@ -137,25 +137,26 @@ public final class ManifestScanner {
         return byLocation;
     }
 
-    /** See {@link NameHistory#listMovesAtImport}. It is empty if the history suffices, or if the file's manifest was rewritten. */
-    List<MovedName> listMovesAtImport(DataFile file) {
+    /** See {@link NameHistory#listNamesAtImport}. It is empty if the history suffices, or if no manifest or snapshot has the schema. */
+    List<ImportedName> listNamesAtImport(DataFile file) {
         NameHistory history = descriptor.nameHistory();
-        if (history.movedNames().isEmpty()
-                || !history.needsImportSchema(descriptor.getSchema(), getSequenceNumber(file))) {
-            return List.of();
-        }
-        Schema schema = importSchemas.get().get(file.location());
-        return schema == null ? List.of() : history.listMovesAtImport(schema, getSequenceNumber(file));
+        return !history.movedNames().isEmpty() && history.needsImportSchema(getSequenceNumber(file))
+                ? importedNames.get().getOrDefault(file.location(), List.of())
+                : List.of();
     }
 
     /** A manifest's header has the table's schema when it was written, so it applies to the files that its own snapshot has added. */
-    private Map<String, Schema> readImportSchemas() {
-        Map<String, Schema> byLocation = new HashMap<>();
+    private Map<String, List<ImportedName>> readImportedNames() {
+        Map<Long, List<ImportedName>> bySnapshotId = new HashMap<>();
+        descriptor
+                .snapshotNames()
+                .forEach(group -> group.snapshotIds().forEach(id -> bySnapshotId.put(id, group.names())));
+        Map<String, List<ImportedName>> byLocation = new HashMap<>();
         ParallelLoader.loadAll(requireNonNull(snapshot).dataManifests(files), manifest -> {
-                    Schema schema = readHeaderSchema(manifest);
-                    Map<String, Long> addedFiles = Maps.filterValues(
-                            ManifestEntries.readSnapshotIds(manifest, files), id -> id.equals(manifest.snapshotId()));
-                    return Maps.toMap(addedFiles.keySet(), _ -> schema);
+                    List<ImportedName> names = descriptor.nameHistory().listNamesAtImport(readHeaderSchema(manifest));
+                    return Maps.transformValues(
+                            ManifestEntries.readSnapshotIds(manifest, files),
+                            id -> id.equals(manifest.snapshotId()) ? names : bySnapshotId.getOrDefault(id, List.of()));
                 })
                 .forEach(byLocation::putAll);
         return byLocation;

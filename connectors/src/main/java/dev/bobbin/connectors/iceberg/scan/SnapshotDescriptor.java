@@ -5,6 +5,7 @@ import dev.bobbin.connectors.HiddenColumns;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.iceberg.RowLineage;
+import dev.bobbin.connectors.iceberg.SnapshotNames;
 import dev.bobbin.connectors.parquet.ColumnBinding;
 import dev.bobbin.connectors.parquet.ParquetFooter;
 import dev.bobbin.core.error.BobbinException;
@@ -45,7 +46,8 @@ public record SnapshotDescriptor(
         String otherFieldsJson,
         List<String> specJsons,
         @Nullable String nameMappingJson,
-        NameHistory nameHistory) {
+        NameHistory nameHistory,
+        List<SnapshotNames> snapshotNames) {
     public static SnapshotDescriptor ofCurrent(TableMetadata table) {
         return of(table, table.currentSnapshot(), table.schema());
     }
@@ -64,13 +66,15 @@ public record SnapshotDescriptor(
         table.schemas().forEach(other -> other.columns().forEach(field -> usableIds.add(field.fieldId())));
         table.specs().forEach(spec -> spec.fields().forEach(field -> usableIds.add(field.sourceId())));
         otherFields.keySet().retainAll(usableIds);
+        NameHistory history = NameHistory.of(table);
         return new SnapshotDescriptor(
                 snapshot == null ? null : SnapshotParser.toJson(snapshot, false),
                 SchemaParser.toJson(schema),
                 SchemaParser.toJson(new Schema(List.copyOf(otherFields.values()))),
                 table.specs().stream().map(PartitionSpecParser::toJson).toList(),
                 table.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
-                NameHistory.of(table));
+                history,
+                SnapshotNames.listAll(table, history));
     }
 
     public Schema getSchema() {
@@ -113,21 +117,37 @@ public record SnapshotDescriptor(
                         NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
                         getSchema(),
                         split.sequenceNumber(),
-                        split.movesAtImport())
+                        split.namesAtImport())
                 .stream()
                 .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
                 .toList();
         return field -> {
-            ColumnBinding binding = binders.getFirst().bind(field);
-            if (!binders.stream().skip(1).allMatch(other -> other.bind(field).equals(binding))) {
+            if (binders.size() > 1
+                    && binders.stream()
+                                    .map(binder -> tryBindField(binder, field))
+                                    .distinct()
+                                    .count()
+                            > 1) {
                 throw new BobbinException(
                         ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
-                        ("Column '%s' is ambiguous in %s: another engine has given a reused column name back to its earlier column,"
+                        ("Column '%s' is ambiguous in %s: another engine has given a reused column name to another column,"
                                         + " and the table no longer shows whether the file was imported before or after that."
                                         + " Delete the file's rows by \"$path\", and import it again with the current column names")
-                                .formatted(binding.column().name(), split.file().location()));
+                                .formatted(field.name(), split.file().location()));
             }
-            return binding;
+            return binders.getFirst().bind(field);
         };
+    }
+
+    /** Returns empty if the file does not fit the mapping of {@code binder}. */
+    private static Optional<ColumnBinding> tryBindField(FieldBinder binder, Types.NestedField field) {
+        try {
+            return Optional.of(binder.bind(field));
+        } catch (BobbinException e) {
+            if (e.getFailure().hasCode(ConnectorErrorCode.FILE_SCHEMA_MISMATCH)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 }

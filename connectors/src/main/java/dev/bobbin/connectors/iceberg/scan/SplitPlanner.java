@@ -51,7 +51,7 @@ final class SplitPlanner {
                     entry,
                     getImportId(file),
                     manifests.getSequenceNumber(file),
-                    manifests.listMovesAtImport(file),
+                    manifests.listNamesAtImport(file),
                     splits.isEmpty() ? 0 : splits.getLast().end(),
                     end,
                     partitionValues,

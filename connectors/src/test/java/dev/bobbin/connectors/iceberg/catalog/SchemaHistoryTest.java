@@ -250,6 +250,42 @@ class SchemaHistoryTest extends SharedTableFixture {
         assertThat(readValues("title")).containsExactly(Value.of("a"), Value.of("b"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readsEachFileAfterAnotherEngineRevertedTheSecondReuse(int formatVersion) throws IOException {
+        var _ = revertSecondReuse(formatVersion);
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.NULL, Value.NULL, Value.NULL);
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"), Value.NULL, Value.of("d"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesTheUndatedFilesOfARevertedSecondReuse(int formatVersion) throws IOException {
+        List<DataFile> undatedFiles = revertSecondReuse(formatVersion);
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"), Value.NULL, Value.of("d"));
+        expireAsOtherEngine();
+
+        assertThatThrownBy(() -> readValues("name")).hasMessageContaining("is ambiguous");
+        assertThat(readIds(getTable())).containsExactly(1L, 2L, 3L, 4L);
+
+        undatedFiles.forEach(file -> table.newDelete().deleteFile(file).commit());
+        append("SELECT 4 AS id, 'd' AS name", "{}", "");
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"), Value.of("d"));
+    }
+
+    @Test
+    void keepsTheMovesOfANameThatAnotherEngineMapsToItsPresentField() throws IOException {
+        createTableWithMovedName(2);
+        append("SELECT 2 AS id, 'b' AS name", "{}", "");
+        table.updateSchema().updateColumnDoc("name", "comment").commit();
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.NULL);
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"));
+    }
+
     @Test
     void movesANameToAFieldThatAnotherEngineRemovedFromTheMapping() throws IOException {
         createTableWithMovedName(2);
@@ -421,6 +457,18 @@ class SchemaHistoryTest extends SharedTableFixture {
         importFirstFile();
         alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
         addColumn("name");
+    }
+
+    /** Returns the files that are imported after the second reuse. */
+    private List<DataFile> revertSecondReuse(int formatVersion) throws IOException {
+        createTableWithMovedName(formatVersion);
+        append("SELECT 2 AS id, 'b' AS name", "{}", "");
+        alter(new TableAlteration.RenameColumn(List.of("name"), "other", false));
+        addColumn("name");
+        DataFile file = append("SELECT 3 AS id, 'dropped' AS name, NULL::varchar AS other", "{}", "");
+        table.updateSchema().deleteColumn("name").commit();
+        table.updateSchema().renameColumn("other", "Name").commit();
+        return List.of(file, append("SELECT 4 AS id, 'd' AS name, NULL::varchar AS title", "{}", ""));
     }
 
     private void revertMoveAsOtherEngine() {
