@@ -64,6 +64,15 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
+    @ExpectedFailure("copy-inside-original-deletes-files")
+    void aCopyKeepsTheOriginalsTableInItsOwnLocation() throws Exception {
+        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
+        connect(root.resolve("catalog.db"), "empty").createSchema("recorded");
+
+        assertDropKeepsFiles(connectToCopy("warehouse"));
+    }
+
+    @Test
     void aCopyWithoutALocationKeepsTheOriginalsFiles() throws IOException {
         Path database = Files.copy(root.resolve("catalog.db"), root.resolve("copy.db"));
 
