@@ -8,10 +8,11 @@
   snapshot. Without both it uses the recorded moves. If the mapping shows that another engine has given the name to a third field since
   the last move before the file, the affected columns fail with FILE_SCHEMA_MISMATCH.
 - **Still open:** Another engine reassigns the name only for a while, and both the manifest and the snapshot of a file from that time are
-  gone. See [moved-name-outlives-its-column](moved-name-outlives-its-column.md), whose test is still expected to fail.
+  gone. See [moved-name-outlives-its-column](moved-name-outlives-its-column.md). If the name returns to the column that Bobbin gave it to,
+  the mapping equals that after a mere comment on the column, which must stay readable.
 - **Failed attempts:** With manifests alone, merged manifests made 9 of 90 random histories unreadable. Refusing every file without a
   schema was rejected, since ordinary maintenance would make a table unreadable that only Bobbin has altered.
 - **Cost:** The manifests of a table with a reused name are parsed once more. After a further change of that name, the table's handle
   lists the IDs of the snapshots that added files.
 - **Test:** `SchemaHistoryTest.readsEachFileAfterAnotherEngineRevertedTheSecondReuse`, `refusesTheUndatedFilesOfARevertedSecondReuse` and
-  `keepsTheMovesOfANameThatAnotherEngineMapsToItsPresentField`.
+  `keepsTheMovesOfANameThatAnotherEngineMapsToItsPresentField`. `readsAnUndatedFileOfATemporaryColumnWithAReusedName` is expected to fail.

@@ -276,6 +276,21 @@ class SchemaHistoryTest extends SharedTableFixture {
     }
 
     @Test
+    @ExpectedFailure("foreign-mapping-voids-moved-names")
+    void readsAnUndatedFileOfATemporaryColumnWithAReusedName() throws IOException {
+        createTableWithMovedName(2);
+        table.updateSchema().renameColumn("name", "other").commit();
+        table.updateSchema().addColumn("Name", Types.StringType.get()).commit();
+        append("SELECT 2 AS id, 'dropped' AS name", "{}", "");
+        table.updateSchema().deleteColumn("Name").commit();
+        table.updateSchema().renameColumn("other", "Name").commit();
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        expireAsOtherEngine();
+
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.NULL);
+    }
+
+    @Test
     void keepsTheMovesOfANameThatAnotherEngineMapsToItsPresentField() throws IOException {
         createTableWithMovedName(2);
         append("SELECT 2 AS id, 'b' AS name", "{}", "");
