@@ -15,4 +15,9 @@ public final class SpaceLimits {
     public static boolean isSmall(long queryBytes, long capacityBytes) {
         return queryBytes <= SMALL_BYTES || queryBytes <= SMALL_FRACTION * capacityBytes;
     }
+
+    /** Returns the use up to which a node accepts repairs. The rest holds the copy of a segment that is being compacted. */
+    public static long getRepairLimitBytes(long capacityBytes) {
+        return capacityBytes - Math.min(capacityBytes / 50, 256 << 20);
+    }
 }

@@ -135,6 +135,16 @@ class NodeLifecycleTest extends SpoolTestBase {
         assertThat(cluster.takeReport(CopyFinished.class).copied()).isFalse();
     }
 
+    @Test
+    void repairLeavesSpaceForCompaction() throws InterruptedException {
+        SavedObject object = SMALL.write(cluster, 0);
+        cluster.startNode(3, Map.of("spool.capacity", getUsedBytes(0) + "B"));
+
+        cluster.sendCommand(3, new CopyObject(1, object));
+
+        assertThat(cluster.takeReport(CopyFinished.class).copied()).isFalse();
+    }
+
     /** The limiter lets one second's bytes and one more chunk pass at once, so 25 MB at 8 MB/s take over 1.5 s. */
     @Test
     void repairIsRateLimited() throws InterruptedException {

@@ -10,14 +10,18 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Counts the bytes in a node's files against its capacity. */
 final class DiskSpace {
     enum Purpose {
-        TASK_OUTPUT(SpaceLimits.TASK_OUTPUT_FRACTION),
-        SMALL_QUERY_OUTPUT(SpaceLimits.SMALL_QUERY_FRACTION),
-        MAINTENANCE(1);
+        TASK_OUTPUT,
+        SMALL_QUERY_OUTPUT,
+        REPAIR,
+        MAINTENANCE;
 
-        private final double usableFraction;
-
-        Purpose(double usableFraction) {
-            this.usableFraction = usableFraction;
+        long getLimitBytes(long capacityBytes) {
+            return switch (this) {
+                case TASK_OUTPUT -> (long) (SpaceLimits.TASK_OUTPUT_FRACTION * capacityBytes);
+                case SMALL_QUERY_OUTPUT -> (long) (SpaceLimits.SMALL_QUERY_FRACTION * capacityBytes);
+                case REPAIR -> SpaceLimits.getRepairLimitBytes(capacityBytes);
+                case MAINTENANCE -> capacityBytes;
+            };
         }
     }
 
@@ -37,7 +41,7 @@ final class DiskSpace {
     }
 
     void reserve(long sizeBytes, Purpose purpose) {
-        long limitBytes = (long) (purpose.usableFraction * capacityBytes);
+        long limitBytes = purpose.getLimitBytes(capacityBytes);
         long previousBytes = usedBytes.getAndAdd(sizeBytes);
         if (sizeBytes > 0 && previousBytes + sizeBytes > limitBytes) {
             usedBytes.addAndGet(-sizeBytes);

@@ -57,7 +57,7 @@ final class ReplicaCopier {
 
     private boolean tryCopy(ObjectStore store, SavedObject object, SpoolEndpoint source) {
         try {
-            ReplicaWriter writer = new ReplicaWriter(store, object.attemptId(), DiskSpace.Purpose.MAINTENANCE);
+            ReplicaWriter writer = new ReplicaWriter(store, object.attemptId(), DiskSpace.Purpose.REPAIR);
             try {
                 if (writer.isAlreadySealed()) {
                     store.verifyReplica(object.attemptId());

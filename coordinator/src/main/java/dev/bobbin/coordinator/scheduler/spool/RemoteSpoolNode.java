@@ -115,8 +115,9 @@ public final class RemoteSpoolNode {
         return "Spool node " + getId();
     }
 
+    /** Returns the space that repairs may still take. */
     long getFreeBytes() {
-        return Math.max(0, getCapacityBytes() - getUsedBytes());
+        return Math.max(0, SpaceLimits.getRepairLimitBytes(getCapacityBytes()) - getUsedBytes());
     }
 
     /** Returns 1 below the high watermark, and falls linearly to 0, at which the node refuses task output. */
