@@ -291,6 +291,17 @@ class SchemaHistoryTest extends SharedTableFixture {
     }
 
     @Test
+    @ExpectedFailure("foreign-name-reuse-misreads-imports")
+    void readsAnImportAfterAnotherEngineHasReusedAName() throws IOException {
+        recreateTable(2);
+        importFirstFile();
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        table.updateSchema().addColumn("name", Types.StringType.get()).commit();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"));
+    }
+
+    @Test
     void keepsTheMovesOfANameThatAnotherEngineMapsToItsPresentField() throws IOException {
         createTableWithMovedName(2);
         append("SELECT 2 AS id, 'b' AS name", "{}", "");
