@@ -30,3 +30,17 @@ timed by itself.
 | Format | `log`, `plan`, `worker-control`, `spool-control`, `spool-storage` and `aggregate-state` go from 3 to 4, so the upgrade is a drain | Many |
 | Format | The gateway store migrates from 5 to 6, which 0.2.0 refuses | [detached-lost-in-gateway-queue](bugs/detached-lost-in-gateway-queue.md) |
 | Format | A JDBC catalog has the table `bobbin_origins`, which 0.2.0 ignores. The catalog ledger stays at 2 | [copied-database-deletes-original](bugs/copied-database-deletes-original.md) |
+
+## All fixes together
+
+Release 0.2.0 (5cace0c4) and commit 1e54cdf6 ran alternately, with the [same method](bugs/cost-of-computing-relations-once.md). All 108 timed
+queries had the right rows.
+
+| Run | Release 0.2.0 | 1e54cdf6 |
+|---|---|---|
+| 1 | 10.17 s | 8.80 s |
+| 2 | 6.86 s | 6.67 s |
+| 3 | 7.11 s | 6.83 s |
+
+The ratio of the medians is 0.96, which shows no cost and is too noisy to show a gain. The processors waited 81 to 203 s for their host in
+the first run of both and the release's second, against under 1 s in the others.

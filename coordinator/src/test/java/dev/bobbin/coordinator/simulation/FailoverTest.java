@@ -9,6 +9,7 @@ import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.leader.Coordinator;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.ClusterState;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
 import dev.bobbin.worker.protocol.WorkerInfo;
 import java.lang.ref.WeakReference;
@@ -247,6 +248,22 @@ class FailoverTest {
                         .map(outcome -> outcome.failure().name()))
                 .contains("ABANDONED_QUERY");
         assertThat(polling.isDone()).isFalse();
+    }
+
+    /** The client's poll at the failover is answered by a gateway, so no leader sees it. */
+    @Test
+    @ExpectedFailure("poll-without-leader-not-counted")
+    void clientWhoseLastPollReachedNoLeaderKeepsItsTimeout() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS));
+        cluster.events.runFor(2000);
+        client.stopped = true;
+        cluster.events.runFor(240_000);
+        cluster.log.handOver(cluster.log.getLeader(), cluster.log.getLeader());
+        cluster.events.runFor(240_000);
+
+        assertThat(cluster.checker.state.findQuery(client.queryId).filter(query -> !query.hasEnded()))
+                .isPresent();
     }
 
     @Test
