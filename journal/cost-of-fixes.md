@@ -17,6 +17,11 @@ timed by itself.
 | Speed | Each local directory is read twice | [listing-omits-moved-file](bugs/listing-omits-moved-file.md) |
 | Speed | A write to a gateway's SQLite store syncs two files | [corrupt-gateway-store](bugs/corrupt-gateway-store.md) |
 | Speed | Each snapshot of the log is written twice | [snapshot-exhausts-all-coordinators](bugs/snapshot-exhausts-all-coordinators.md) |
+| Speed | A commit to a JDBC catalog makes four to six more small queries | [origin-row-not-rewritten](bugs/origin-row-not-rewritten.md) |
+| Speed | With several gateways, each statement reads the store twice more | [statement-overtakes-through-another-gateway](bugs/statement-overtakes-through-another-gateway.md) |
+| Speed | Large scans are planned in turn, and wait for collections of garbage | [large-scan-burst-causes-elections](bugs/large-scan-burst-causes-elections.md), [heap-guard-causes-election](bugs/heap-guard-causes-election.md) |
+| Speed | Repaired results are copied once more, and a spool node over 80% full compacts more | [repair-fills-spool-nodes](bugs/repair-fills-spool-nodes.md) |
+| Speed | The manifests of a table with a reused column name are parsed once more | [foreign-mapping-voids-moved-names](bugs/foreign-mapping-voids-moved-names.md) |
 | Availability | A write does not commit while no gateway reaches the leader | [k1-write-commits-after-cancel](bugs/k1-write-commits-after-cancel.md) |
 | Availability | A drain waits for unread results, for up to 24 hours | [drain-forgets-readers](bugs/drain-forgets-readers.md) |
 | Availability | No file is deleted while an Iceberg catalog is unavailable | [drop-deletes-table-of-another-catalog](bugs/drop-deletes-table-of-another-catalog.md) |
@@ -27,6 +32,11 @@ timed by itself.
 | Availability | Two disks that diverged from a recovered log need the operator | [two-disks-from-before-a-recovery-need-the-operator](bugs/two-disks-from-before-a-recovery-need-the-operator.md) |
 | Availability | Statements, plans and pages are refused or wait above a share of the heap | [result-columns-fill-all-coordinators](bugs/result-columns-fill-all-coordinators.md), [large-row-stops-gateway](bugs/large-row-stops-gateway.md) |
 | Availability | Ambiguous CSV files and row assignments are refused | [csv-extra-cell-shifts-values](bugs/csv-extra-cell-shifts-values.md), [view-swaps-row-fields](bugs/view-swaps-row-fields.md) |
+| Availability | If all spool disks hang, commits, errors and first pages wait for up to 30 s | [log-loss-without-working-spool](bugs/log-loss-without-working-spool.md) |
+| Availability | After repeated short terms, a suspected query waits for up to 45 s | [suspect-suspended-for-minutes](bugs/suspect-suspended-for-minutes.md) |
+| Availability | A coordinator with a wrong clock costs one more election whenever it wins one | [leader-clock-ahead-blocks-tables](bugs/leader-clock-ahead-blocks-tables.md) |
+| Availability | Unread large pages take up to four times a gateway's heap on its disk | [stalled-reader-blocks-large-pages](bugs/stalled-reader-blocks-large-pages.md) |
+| Availability | An imported file with a reused column name is refused if its import cannot be dated | [moved-name-outlives-its-column](bugs/moved-name-outlives-its-column.md) |
 | Format | `log`, `plan`, `worker-control`, `spool-control`, `spool-storage` and `aggregate-state` go from 3 to 4, so the upgrade is a drain | Many |
 | Format | The gateway store migrates from 5 to 6, which 0.2.0 refuses | [detached-lost-in-gateway-queue](bugs/detached-lost-in-gateway-queue.md) |
 | Format | A JDBC catalog has the table `bobbin_origins`, which 0.2.0 ignores. The catalog ledger stays at 2 | [copied-database-deletes-original](bugs/copied-database-deletes-original.md) |
