@@ -9,7 +9,7 @@
   node's sync into every commit, and stop the log without spool nodes. Three simulation tests of latency passed only for a lucky seed: at
   the previous release they failed for 37, 126 and 3 of 200 seeds, because they measured the simulated client's random search for the
   leader. The new messages changed the random sequence, so they were replaced by tests that exclude that search, have the same or lower
-  limits, and run many seeds.
+  limits, and run many seeds. The absolute limits include the registration.
   A fourth, in `RetryTest`, assumed that the search ends within 100 ms, and now waits for it.
 - **Cost:** Two small messages for each log entry, and up to two syncs a second on each spool node.
 - **Test:** `LogLossTest.lossOfTheLastAcknowledgedEntryIsDetected` and `NodeLifecycleTest.theLogSequenceSurvivesARestart`.

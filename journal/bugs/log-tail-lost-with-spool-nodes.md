@@ -14,4 +14,4 @@
   while [no spool node works](log-loss-without-working-spool.md).
 - **Test:** The three tests of `LogLossTest` that end in `AfterACrashOfTheSpoolNodes`. The new messages shift the simulation's random
   numbers. In `RetryTest.tasksOfAKilledWorkerStartAtOnceOnAFullCluster`, the client's random search for the leader then took 282 ms instead
-  of 3, of a limit of 500 ms. That test now allows 490 ms from the registration's commit.
+  of 3, of a limit of 500 ms. That test's client now starts at the leader, and has 490 ms from its submission.

@@ -109,13 +109,9 @@ class RetryTest {
         cluster.events.runFor(50);
 
         assertThat(lostIds).hasSize(2).allMatch(lostId -> countAttempts(cluster, lostId.taskId()) == 2);
-        SimulatedClient shortQuery = cluster.submit(QuerySpec.createChain(3, 4, 50));
-        // The simulated client asks random coordinators until one leads, which takes an unbounded time.
-        cluster.events.runUntil(
-                "the registration",
-                5000,
-                () -> cluster.checker.state.getQueries().size() == 2);
-        assertThat(cluster.runUntilDone(shortQuery)).isLessThan(490);
+        cluster.clientsStartAtLeader = true;
+        assertThat(cluster.runUntilDone(cluster.submit(QuerySpec.createChain(3, 4, 50))))
+                .isLessThan(490);
     }
 
     @ParameterizedTest

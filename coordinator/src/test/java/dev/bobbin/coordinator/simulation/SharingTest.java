@@ -96,7 +96,8 @@ class SharingTest {
                 cluster.events.runFor(2000);
             }
 
-            assertThat(cluster.measureQueryMillis(cluster.submit(QuerySpec.createChain(3, 8, 50))))
+            cluster.clientsStartAtLeader = true;
+            assertThat(cluster.runUntilDone(cluster.submit(QuerySpec.createChain(3, 8, 50))))
                     .as("seed %d", seed)
                     .isLessThan(350);
         }

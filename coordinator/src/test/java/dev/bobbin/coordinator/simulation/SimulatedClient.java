@@ -50,7 +50,7 @@ final class SimulatedClient {
         this.events = cluster.events;
         this.spec = spec;
         this.user = session.user();
-        this.target = events.drawElement(cluster.coordinators);
+        this.target = cluster.clientsStartAtLeader ? cluster.log.getLeader() : events.drawElement(cluster.coordinators);
         call(requests -> requests.register(sql, session, gatewayWaitMillis), registered -> {
             cluster.checker.onRegistrationAcknowledged(registered.queryId());
             queryId = registered.queryId();

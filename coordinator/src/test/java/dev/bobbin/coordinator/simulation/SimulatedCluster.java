@@ -53,6 +53,8 @@ final class SimulatedCluster {
     Consumer<WorkerControlMessage> commandListener = _ -> {};
     int injectedExceptionCount;
     InvariantChecker checker = new InvariantChecker();
+    /** Whether a client's first request goes to the leader. The search among random coordinators takes an unbounded time. */
+    boolean clientsStartAtLeader;
 
     private final Map<String, QuerySpec> specsBySql = new HashMap<>();
     private final Map<QueryId, QuerySpec> specsById = new HashMap<>();

@@ -69,7 +69,8 @@ class StragglerTest {
             SimulatedCluster cluster = SimulatedCluster.start(options, seed);
             cluster.workers.getFirst().slowdown = 100;
 
-            assertThat(cluster.measureQueryMillis(cluster.submit(QuerySpec.createChain(1, 4, 20))))
+            cluster.clientsStartAtLeader = true;
+            assertThat(cluster.runUntilDone(cluster.submit(QuerySpec.createChain(1, 4, 20))))
                     .as("seed %d", seed)
                     .isLessThan(150);
         }
