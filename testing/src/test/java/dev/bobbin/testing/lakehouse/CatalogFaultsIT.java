@@ -8,7 +8,9 @@ import com.google.common.collect.Iterables;
 import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
 import dev.bobbin.connectors.registry.CatalogLoader;
+import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.coordinator.CoordinatorConfig;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
@@ -23,8 +25,11 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -191,6 +196,53 @@ class CatalogFaultsIT {
             copy.execute("DROP TABLE t", session);
 
             assertThat(original.execute("TABLE t", session).rows()).hasSize(1);
+        }
+    }
+
+    @Test
+    void clustersThatCreateACatalogConcurrentlyStoreViews(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                ExecutorService executor = Executors.newCachedThreadPool()) {
+            CyclicBarrier start = new CyclicBarrier(8);
+            Callable<Boolean> connectStore = () -> {
+                start.await();
+                return new JdbcPointerStore(
+                                "lake",
+                                database.getUrl(),
+                                Map.of("jdbc.user", "bobbin"),
+                                directory.toString(),
+                                new LocalStorage())
+                        .supportsViews();
+            };
+
+            for (Future<Boolean> supportsViews :
+                    executor.invokeAll(Collections.nCopies(start.getParties(), connectStore))) {
+                assertThat(supportsViews.get()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void theFirstCommitAfterAGrantRecordsTheOrigin(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement();
+                LocalQueryRunner owner = createRunner(database, "public", directory);
+                LocalQueryRunner runner = new LocalQueryRunner(
+                        CatalogLoader.load(createConfiguration(database, "public", "tester", directory)))) {
+            Session session = Session.of("test", "lake", "s", 0);
+            owner.execute("CREATE SCHEMA s", session);
+            statement.execute("DELETE FROM bobbin_origins; CREATE USER tester; GRANT ALL ON %s TO tester"
+                    .formatted(String.join(", ", SECOND_RELEASE_TABLES)));
+            runner.execute("CREATE TABLE t AS SELECT 1 x", session);
+            runner.execute("INSERT INTO t VALUES 2", session);
+
+            statement.execute("GRANT ALL ON bobbin_origins TO tester");
+            runner.execute("INSERT INTO t VALUES 3", session);
+
+            assertThat(statement.executeQuery("TABLE bobbin_origins").next()).isTrue();
         }
     }
 

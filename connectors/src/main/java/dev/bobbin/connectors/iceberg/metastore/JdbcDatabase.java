@@ -67,12 +67,16 @@ final class JdbcDatabase implements AutoCloseable {
         });
     }
 
-    /** Resolves {@code table} as a statement does. JDBC's metadata would also find it in schemas outside the search path. */
     boolean hasColumn(String table, String column) {
+        return runAction(connection -> hasColumn(connection, table, column));
+    }
+
+    /** Resolves {@code table} as a statement does. JDBC's metadata would also find it in schemas outside the search path. */
+    boolean hasColumn(Connection connection, String table, String column) throws SQLException {
         String sql = isPostgres
                 ? "SELECT 1 FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = ?"
                 : "SELECT 1 FROM pragma_table_info(?) WHERE name = ?";
-        return !queryRows(sql, table, column).isEmpty();
+        return !queryRows(connection, sql, table, column).isEmpty();
     }
 
     String queryValue(String sql) {

@@ -22,7 +22,7 @@ final class JdbcOrigins {
     private final OriginMarkers markers;
     private volatile boolean isWriteDenied;
 
-    /** Whether an outage has failed the search for markers. Only a deletion of files repeats it, so that commits do not wait. */
+    /** Whether an outage has failed the search for markers. Commits of tables outside {@code location} do not repeat it, so that they do not wait. */
     private volatile boolean hasSearchFailed;
 
     JdbcOrigins(JdbcDatabase database, String catalog, String uri, String location, OriginMarkers markers) {
@@ -35,20 +35,36 @@ final class JdbcOrigins {
 
     /** Only a write stores the origin, so that a reader needs no right to change the database. Each one replaces a deleted or outdated row. */
     void recordOrigin() {
-        if (isWriteDenied || (hasSearchFailed && isOriginUnknown())) {
+        if ((isWriteDenied && !hasWritePrivilege()) || (hasSearchFailed && isOriginUnknown())) {
             return;
         }
         try {
             if (callIfPermitted(this::storeOrigin).isEmpty()) {
-                if (isOriginUnknown()) {
+                if (!isWriteDenied && isOriginUnknown()) {
                     var _ = markers.findOrMarkOriginal(readCurrentOrigin());
                 }
                 isWriteDenied = true;
             }
         } catch (BobbinException e) {
-            LOG.warn("Deferring the origin of catalog {} to its next deletion of files: {}", catalog, e.getMessage());
+            LOG.warn("Deferring the origin of catalog {} until its location is available: {}", catalog, e.getMessage());
             hasSearchFailed = true;
         }
+    }
+
+    /** @param fileLocation a metadata file that this node has just written or loaded */
+    void noteAvailableFile(String fileLocation) {
+        if (IcebergLocations.isInside(fileLocation, location)) {
+            hasSearchFailed = false;
+        }
+    }
+
+    /** An operator can grant the privilege at any time. Unlike a denied write, this query does not close the connection. */
+    private boolean hasWritePrivilege() {
+        String sql =
+                "SELECT 1 WHERE coalesce(has_table_privilege(to_regclass(?), 'INSERT'), has_schema_privilege(current_schema(), 'CREATE'))";
+        return callIfPermitted(
+                        () -> !database.queryRows(sql, DatabaseOrigin.TABLE).isEmpty())
+                .orElse(false);
     }
 
     /** A backup that is restored in another database is a copy, like a dump. The backup of a copy remains a copy. */

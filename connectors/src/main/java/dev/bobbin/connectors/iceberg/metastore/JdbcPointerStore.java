@@ -12,15 +12,12 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import dev.bobbin.connectors.storage.FileStorage;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.ClientPool;
-import org.apache.iceberg.inmemory.InMemoryFileIO;
-import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * updates cannot share a transaction with the ledger, and its DROP and RENAME are not conditional on what was read.
  */
 public final class JdbcPointerStore implements PointerStore {
-    private static final String TABLES = "iceberg_tables";
     private static final String LEDGER = "bobbin_commits";
     private static final String BY_SCHEMA = " WHERE catalog_name = ? AND table_namespace = ?";
     private static final String BY_NAME = BY_SCHEMA + " AND table_name = ?";
@@ -37,10 +33,7 @@ public final class JdbcPointerStore implements PointerStore {
     private final String catalog;
     private final JdbcDatabase database;
     private final JdbcOrigins origins;
-
-    /** Whether the catalog has the library's second schema version, which adds the column that marks views. */
-    private final boolean hasViews;
-
+    private final JdbcTables tables;
     private volatile boolean ledgerExists;
     /**
      * @param properties with the Iceberg library's property names
@@ -56,20 +49,14 @@ public final class JdbcPointerStore implements PointerStore {
         database = new JdbcDatabase(uri, properties);
         origins = new JdbcOrigins(
                 database, catalog, uri, Strings.nullToEmpty(location), new OriginMarkers(database, catalog, storage));
-        if (!database.hasColumn(TABLES, "table_name")) {
-            try (JdbcCatalog creator = new JdbcCatalog(_ -> new InMemoryFileIO(), null, true)) {
-                Map<String, String> creatorProperties = new HashMap<>(properties);
-                creatorProperties.putAll(Map.of("uri", uri, "warehouse", "unused", "jdbc.schema-version", "V1"));
-                creator.initialize(catalog, creatorProperties);
-            }
-        }
-        hasViews = database.hasColumn(TABLES, "iceberg_type");
+        tables = new JdbcTables(database);
+        tables.createMissingTables();
     }
 
     /** Returns whether the database has a row of {@code catalog}. Unlike the constructor, it creates no table. */
     public static boolean hasCatalog(String catalog, String uri, Map<String, String> properties) {
         try (JdbcDatabase database = new JdbcDatabase(uri, properties)) {
-            return Stream.of(TABLES, "iceberg_namespace_properties", DatabaseOrigin.TABLE)
+            return Stream.of(JdbcTables.POINTERS, JdbcTables.SCHEMAS, DatabaseOrigin.TABLE)
                     .filter(table -> database.hasColumn(table, "catalog_name"))
                     .map("SELECT 1 FROM %s WHERE catalog_name = ? LIMIT 1"::formatted)
                     .anyMatch(sql -> !database.queryRows(sql, catalog).isEmpty());
@@ -106,7 +93,7 @@ public final class JdbcPointerStore implements PointerStore {
         List<Pointer> pointers = listAllPointers();
         JdbcRestoreScript script = new JdbcRestoreScript(
                 catalog,
-                hasViews,
+                supportsViews(),
                 pointers,
                 origins.getOriginOfBackup(),
                 database.queryRows(
@@ -127,9 +114,15 @@ public final class JdbcPointerStore implements PointerStore {
 
     private List<Pointer> queryPointers(Connection connection, String condition, String... parameters)
             throws SQLException {
+        boolean hasViews = tables.hasSeenTypeColumn();
         String sql = "SELECT table_namespace, table_name, %s, metadata_location FROM iceberg_tables%s"
                 .formatted(hasViews ? "coalesce(iceberg_type, 'TABLE')" : "'TABLE'", condition);
-        return JdbcDatabase.queryRows(connection, sql, parameters).stream()
+        List<List<String>> rows = JdbcDatabase.queryRows(connection, sql, parameters);
+        // Only a column that is still missing after the query proves that no row is a view.
+        if (!hasViews && tables.hasTypeColumn(connection)) {
+            return queryPointers(connection, condition, parameters);
+        }
+        return rows.stream()
                 .map(row ->
                         new Pointer(new QualifiedName(row.get(0), row.get(1)), Kind.valueOf(row.get(2)), row.get(3)))
                 .toList();
@@ -162,6 +155,9 @@ public final class JdbcPointerStore implements PointerStore {
 
     @Override
     public boolean apply(String key, ChangeOutcome outcome, Mutation mutation) {
+        if (mutation instanceof SwapPointer(Pointer _, Pointer added) && added != null) {
+            origins.noteAvailableFile(added.metadataLocation());
+        }
         return runChange(key, outcome, connection -> applyMutation(connection, mutation));
     }
 
@@ -277,6 +273,7 @@ public final class JdbcPointerStore implements PointerStore {
     }
 
     private boolean insertPointer(Connection connection, Pointer pointer) throws SQLException {
+        boolean hasViews = tables.hasTypeColumn(connection);
         String sql =
                 "INSERT INTO iceberg_tables (catalog_name, table_namespace, table_name, metadata_location%s) VALUES (?, ?, ?, ?%s) ON CONFLICT DO NOTHING"
                         .formatted(hasViews ? ", iceberg_type" : "", hasViews ? ", '" + pointer.kind() + "'" : "");
@@ -291,6 +288,6 @@ public final class JdbcPointerStore implements PointerStore {
 
     @Override
     public boolean supportsViews() {
-        return hasViews;
+        return tables.hasSeenTypeColumn() || database.runAction(tables::hasTypeColumn);
     }
 }

@@ -29,17 +29,14 @@ record JdbcRestoreScript(
             "/* /* PostgreSQL only */ -- */ SET client_encoding = 'UTF8'; SET standard_conforming_strings = on;\n";
 
     void write(Path directory) {
-        StringBuilder script =
-                new StringBuilder("""
+        StringBuilder script = new StringBuilder("""
             BEGIN;
-            CREATE TABLE IF NOT EXISTS iceberg_tables (catalog_name VARCHAR(255) NOT NULL, table_namespace VARCHAR(255) NOT NULL,
-              table_name VARCHAR(255) NOT NULL, metadata_location VARCHAR(1000), previous_metadata_location VARCHAR(1000)%2$s,
-              PRIMARY KEY (catalog_name, table_namespace, table_name));
-            CREATE TABLE IF NOT EXISTS iceberg_namespace_properties (catalog_name VARCHAR(255) NOT NULL, namespace VARCHAR(255) NOT NULL,
-              property_key VARCHAR(255), property_value VARCHAR(1000), PRIMARY KEY (catalog_name, namespace, property_key));
+            %2$s;
+            %3$s;
             DELETE FROM iceberg_tables WHERE catalog_name = %1$s;
             DELETE FROM iceberg_namespace_properties WHERE catalog_name = %1$s;
-            """.formatted(quoteValue(catalog), hasViews ? ", iceberg_type VARCHAR(5)" : ""));
+            """.formatted(
+                quoteValue(catalog), JdbcTables.getPointersDefinition(hasViews), JdbcTables.SCHEMAS_DEFINITION));
         script.append(DatabaseOrigin.TABLE_DEFINITION + ";\n")
                 .append(DatabaseOrigin.INITIAL_ROWS_INSERT + ";\n")
                 .append("DELETE FROM %s WHERE catalog_name = %s;\n"

@@ -195,7 +195,7 @@ public final class PointerMetastore implements Metastore {
         if (!store.supportsViews()) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
-                    "This JDBC catalog has schema version V0, which cannot store views");
+                    "This JDBC catalog has schema version V0, which cannot store views. In its database, run ALTER TABLE iceberg_tables ADD COLUMN iceberg_type VARCHAR(5)");
         }
         var _ = warehouse.getRoot();
         warehouse.checkMounted(store);

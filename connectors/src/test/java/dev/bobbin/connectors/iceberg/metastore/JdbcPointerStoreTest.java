@@ -3,13 +3,16 @@ package dev.bobbin.connectors.iceberg.metastore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.RemoveSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
+import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.LocalStorage;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -17,6 +20,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class JdbcPointerStoreTest {
     private static final ChangeOutcome OUTCOME = ChangeOutcome.ofRows(1, null);
     private static final Pointer TABLE = createPointer("s", "t", "/0");
+    private static final Pointer VIEW = new Pointer(new QualifiedName("s", "v"), Kind.VIEW, "/v");
 
     private String uri;
     private PointerStore store;
@@ -31,7 +36,7 @@ class JdbcPointerStoreTest {
     @BeforeEach
     void createTable(@TempDir Path directory) {
         uri = "jdbc:sqlite:" + directory.resolve("catalog.db");
-        store = new JdbcPointerStore("lake", uri, Map.of(), null, new LocalStorage());
+        store = connectStore();
         assertThat(store.apply("schema", OUTCOME, new AddSchema("s"))).isTrue();
         assertThat(store.apply("table", OUTCOME, new SwapPointer(null, TABLE))).isTrue();
     }
@@ -78,6 +83,69 @@ class JdbcPointerStoreTest {
 
         lake.execute(Lakehouse.Write.of(lake.catalog().beginDropSchema(Lakehouse.createKey(), "s", List.of("t"))));
         assertThat(store.listSchemas()).isEmpty();
+    }
+
+    @Test
+    void readsAViewAfterAnotherEngineHasAddedTheTypeColumn() throws SQLException {
+        PointerStore earlier = connectBeforeMigration();
+        assertThat(store.apply("view", OUTCOME, new SwapPointer(null, VIEW))).isTrue();
+
+        assertThat(earlier.listAllPointers()).containsExactlyInAnyOrder(TABLE, VIEW);
+    }
+
+    @Test
+    void supportsViewsAfterAnotherEngineHasAddedTheTypeColumn() throws SQLException {
+        assertThat(connectBeforeMigration().supportsViews()).isTrue();
+    }
+
+    /** After a failover, a coordinator commits a view that another one has planned. */
+    @Test
+    void marksAViewAfterAnotherEngineHasAddedTheTypeColumn() throws SQLException {
+        assertThat(connectBeforeMigration().apply("view", OUTCOME, new SwapPointer(null, VIEW)))
+                .isTrue();
+
+        assertThat(store.findPointer(VIEW.name())).contains(VIEW);
+    }
+
+    @Test
+    void createsTheTableThatAKilledCreatorHasOmitted() throws SQLException {
+        executeSql("DROP TABLE iceberg_namespace_properties");
+
+        assertThat(connectStore().listSchemas()).containsExactly("s");
+    }
+
+    @Test
+    void aCommitInTheLocationRecordsTheOriginAfterAnOutage(@TempDir Path warehouse) throws Exception {
+        executeSql("DROP TABLE bobbin_origins");
+        AtomicBoolean isAvailable = new AtomicBoolean();
+        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            if (!isAvailable.get()) {
+                throw FileStorage.createError("list", warehouse.toString(), new IOException("Connection reset"));
+            }
+            return method.invoke(new LocalStorage(), arguments);
+        });
+        PointerStore upgraded = new JdbcPointerStore("lake", uri, Map.of(), warehouse.toString(), storage);
+        assertThat(upgraded.apply("outage", OUTCOME, new AddSchema("other"))).isTrue();
+        isAvailable.set(true);
+
+        assertThat(upgraded.apply(
+                        "create", OUTCOME, new SwapPointer(null, createPointer("s", "u", warehouse + "/u/metadata/0"))))
+                .isTrue();
+
+        assertThat(warehouse.resolve(OriginMarkers.DIRECTORY_NAME)).isNotEmptyDirectory();
+    }
+
+    private PointerStore connectBeforeMigration() throws SQLException {
+        executeSql("ALTER TABLE iceberg_tables DROP COLUMN iceberg_type");
+        PointerStore earlier = connectStore();
+        assertThat(earlier.supportsViews()).isFalse();
+        assertThat(earlier.listAllPointers()).containsExactly(TABLE);
+        executeSql("ALTER TABLE iceberg_tables ADD COLUMN iceberg_type VARCHAR(5)");
+        return earlier;
+    }
+
+    private PointerStore connectStore() {
+        return new JdbcPointerStore("lake", uri, Map.of(), null, new LocalStorage());
     }
 
     private void executeSql(String sql) throws SQLException {

@@ -1,0 +1,76 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.regex.Pattern;
+import org.apache.iceberg.jdbc.UncheckedSQLException;
+
+/** Creates the two tables of the Iceberg library's JDBC catalog, and reads their schema version. */
+final class JdbcTables {
+    static final String POINTERS = "iceberg_tables";
+    static final String SCHEMAS = "iceberg_namespace_properties";
+    static final String SCHEMAS_DEFINITION = """
+        CREATE TABLE IF NOT EXISTS iceberg_namespace_properties (catalog_name VARCHAR(255) NOT NULL, namespace VARCHAR(255) NOT NULL,
+          property_key VARCHAR(255), property_value VARCHAR(1000), PRIMARY KEY (catalog_name, namespace, property_key))""";
+
+    /** Insufficient privilege, read-only transaction. */
+    private static final Pattern READ_ONLY_STATE = Pattern.compile("42501|25006");
+
+    private final JdbcDatabase database;
+    private volatile boolean typeColumnExists;
+
+    JdbcTables(JdbcDatabase database) {
+        this.database = database;
+    }
+
+    static String getPointersDefinition(boolean hasTypeColumn) {
+        return """
+            CREATE TABLE IF NOT EXISTS iceberg_tables (catalog_name VARCHAR(255) NOT NULL, table_namespace VARCHAR(255) NOT NULL,
+              table_name VARCHAR(255) NOT NULL, metadata_location VARCHAR(1000), previous_metadata_location VARCHAR(1000)%s,
+              PRIMARY KEY (catalog_name, table_namespace, table_name))""".formatted(hasTypeColumn ? ", iceberg_type VARCHAR(5)" : "");
+    }
+
+    /** The library would add {@code iceberg_type} in a second statement, so a kill could leave a catalog that cannot store views. */
+    void createMissingTables() {
+        createTable(POINTERS, getPointersDefinition(true));
+        try {
+            createTable(SCHEMAS, SCHEMAS_DEFINITION);
+        } catch (UncheckedSQLException e) {
+            // A reader can load the catalog's tables without this one.
+            if (!JdbcDatabase.hasState(e, READ_ONLY_STATE)) {
+                throw e;
+            }
+        }
+    }
+
+    /** In PostgreSQL, the second of two concurrent creations fails in spite of {@code IF NOT EXISTS}. */
+    private void createTable(String name, String definition) {
+        if (hasTable(name)) {
+            return;
+        }
+        try {
+            var _ = database.runAction(connection -> JdbcDatabase.executeUpdate(connection, definition));
+        } catch (UncheckedSQLException e) {
+            if (!hasTable(name)) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean hasTable(String name) {
+        return database.hasColumn(name, "catalog_name");
+    }
+
+    /** Returns whether an earlier call of {@link #hasTypeColumn} has returned true. */
+    boolean hasSeenTypeColumn() {
+        return typeColumnExists;
+    }
+
+    /** Schema version V1 adds the column that marks views. Another engine can add it at any time, so only its presence is cached. */
+    boolean hasTypeColumn(Connection connection) throws SQLException {
+        if (!typeColumnExists && database.hasColumn(connection, POINTERS, "iceberg_type")) {
+            typeColumnExists = true;
+        }
+        return typeColumnExists;
+    }
+}
