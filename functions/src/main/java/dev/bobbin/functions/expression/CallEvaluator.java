@@ -10,7 +10,10 @@ import dev.bobbin.functions.kernel.Kernel;
 import dev.bobbin.functions.kernel.OutputArrays;
 import dev.bobbin.functions.kernel.RowKernel;
 import dev.bobbin.plan.expression.Expression;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,7 @@ final class CallEvaluator implements CompiledExpression {
     private final @Nullable CompiledExpression[] arguments;
     private final List<Expression> expressions;
 
-    /** Has an element for each argument that has failed after a null one. */
+    /** Has an element for each argument that has failed, and that earlier arguments can make irrelevant. */
     private final @Nullable MaskedEvaluator[] maskedArguments;
 
     private final List<LambdaEvaluator> lambdas;
@@ -28,6 +31,7 @@ final class CallEvaluator implements CompiledExpression {
     private final Gatherer[] gatherers;
     private final FlatVector[] vectors;
     private final OutputArrays buffers = new OutputArrays();
+    private @Nullable Function<List<FlatVector>, boolean[]> decidedRowFinder;
 
     /** Creates an evaluator. {@code arguments} is null at the index of each lambda. */
     CallEvaluator(
@@ -58,6 +62,11 @@ final class CallEvaluator implements CompiledExpression {
         }
     }
 
+    /** Suppresses the errors of an argument in the rows that {@code finder} marks, given the values of the earlier arguments. */
+    void setDecidedRowFinder(Function<List<FlatVector>, boolean[]> finder) {
+        decidedRowFinder = finder;
+    }
+
     @Override
     public Vector evaluate(Batch input) {
         int size = input.rowCount();
@@ -65,8 +74,7 @@ final class CallEvaluator implements CompiledExpression {
         for (int i = 0; i < arguments.length; i++) {
             CompiledExpression argument = arguments[i];
             if (argument != null) {
-                vectors[i] = gatherers[i].flatten(
-                        nulls == null ? argument.evaluate(input) : evaluateAfterNulls(i, argument, input, nulls));
+                vectors[i] = gatherers[i].flatten(evaluateArgument(i, argument, input, nulls));
                 boolean[] argumentNulls = vectors[i].nulls();
                 if (nullPropagating && argumentNulls != null) {
                     nulls = nulls == null ? argumentNulls : combineNulls(nulls, argumentNulls, size);
@@ -79,8 +87,23 @@ final class CallEvaluator implements CompiledExpression {
         return kernel.apply(vectors, size, nulls);
     }
 
-    /** As in Trino, an argument does not fail for a row in which an earlier one is null. */
-    private Vector evaluateAfterNulls(int index, CompiledExpression argument, Batch input, boolean[] nulls) {
+    /** As in Trino, an argument does not fail for a row in which an earlier one is null, or decides the result otherwise. */
+    private Vector evaluateArgument(int index, CompiledExpression argument, Batch input, boolean @Nullable [] nulls) {
+        if (nulls != null) {
+            return evaluateWithMask(index, argument, input, () -> nulls);
+        }
+        Function<List<FlatVector>, boolean[]> finder = decidedRowFinder;
+        return finder == null || index == 0
+                ? argument.evaluate(input)
+                : evaluateWithMask(
+                        index,
+                        argument,
+                        input,
+                        () -> finder.apply(Arrays.asList(vectors).subList(0, index)));
+    }
+
+    private Vector evaluateWithMask(
+            int index, CompiledExpression argument, Batch input, Supplier<boolean[]> decidedRows) {
         MaskedEvaluator masked = maskedArguments[index];
         if (masked == null) {
             try {
@@ -93,7 +116,7 @@ final class CallEvaluator implements CompiledExpression {
                 maskedArguments[index] = masked;
             }
         }
-        return masked.evaluate(input, nulls);
+        return masked.evaluate(input, decidedRows.get());
     }
 
     private boolean[] combineNulls(boolean[] left, boolean[] right, int size) {

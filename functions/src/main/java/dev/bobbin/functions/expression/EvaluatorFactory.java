@@ -33,12 +33,14 @@ import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the evaluators of expressions. An evaluator is never called with an empty batch. */
@@ -228,13 +230,22 @@ final class EvaluatorFactory {
     private CompiledExpression createIn(Call call) {
         List<Expression> candidates =
                 call.arguments().subList(1, call.arguments().size());
+        Expression value = call.arguments().getFirst();
         if (!candidates.stream().allMatch(Literal.class::isInstance)) {
-            return createKernelCall(
-                    call,
+            // As in Trino, the literals come first, so that a match with one suppresses the errors of all other
+            // candidates.
+            List<Expression> operands = Stream.concat(
+                            Stream.of(value),
+                            candidates.stream()
+                                    .sorted(Comparator.comparing(candidate -> !(candidate instanceof Literal))))
+                    .toList();
+            CallEvaluator evaluator = createKernelCall(
+                    new Call(call.name(), operands, BOOLEAN),
                     KernelFactory.of(InKernels::compareWithArguments, _ -> InKernels::tryCompareLongArguments),
                     false);
+            evaluator.setDecidedRowFinder(vectors -> InKernels.findDecidedRows(value.type(), vectors));
+            return evaluator;
         }
-        Expression value = call.arguments().getFirst();
         FlatVector values = Vector.of(
                 value.type(),
                 candidates.stream()
@@ -262,7 +273,7 @@ final class EvaluatorFactory {
                 : createCast(resolved, call.type());
     }
 
-    private CompiledExpression createKernelCall(Call call, KernelFactory factory, boolean nullPropagating) {
+    private CallEvaluator createKernelCall(Call call, KernelFactory factory, boolean nullPropagating) {
         Map<Integer, Value> constants = new HashMap<>();
         Map<Integer, LambdaEvaluator> lambdas = new TreeMap<>();
         @Nullable

@@ -21,6 +21,7 @@ import dev.bobbin.functions.kernel.Ternary;
 import dev.bobbin.functions.kernel.ValueSet;
 import dev.bobbin.functions.kernel.WorkCounter;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,24 @@ final class InKernels {
             unknown[row] &= !found[row];
         }
         return new BooleanVector(size, found, unknown);
+    }
+
+    /** Marks the rows whose value, the first of {@code operands}, is null or equals one of the other operands. */
+    static boolean[] findDecidedRows(Type type, List<FlatVector> operands) {
+        int size = operands.getFirst().size();
+        Elements values = new Elements(type, operands.getFirst(), 0, size);
+        boolean[] decided = new boolean[size];
+        for (int row = 0; row < size; row++) {
+            decided[row] = values.isNull(row);
+        }
+        for (FlatVector operand : operands.subList(1, operands.size())) {
+            WorkCounter.yieldBeforeLongLoop(size);
+            Elements candidates = new Elements(type, operand, 0, size);
+            for (int row = 0; row < size; row++) {
+                decided[row] = decided[row] || Boolean.TRUE.equals(Ternary.isEqual(values, row, candidates, row));
+            }
+        }
+        return decided;
     }
 
     /** Returns the kernel of IN with constant {@code candidates}. */

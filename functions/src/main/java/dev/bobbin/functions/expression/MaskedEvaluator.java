@@ -10,7 +10,7 @@ import dev.bobbin.plan.expression.Expressions;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Evaluates an argument only for the rows in which no earlier argument is null. */
+/** Evaluates an argument only for the rows whose result the earlier arguments have not decided. */
 final class MaskedEvaluator {
     private final SubsetEvaluator evaluator;
     private final BranchMerger merger;

@@ -92,7 +92,8 @@ final class SharedProjection implements CompiledProjection {
             case Operators.AND, Operators.OR, Operators.CASE, Operators.COALESCE -> argumentIndex == 0;
             default ->
                 argumentIndex == 0
-                        || !FunctionRegistry.isNullPropagating(call.name())
+                        || !(FunctionRegistry.isNullPropagating(call.name())
+                                || call.name().equals(Operators.IN))
                         || !CallProperties.needsGuard(call.arguments().get(argumentIndex));
         };
     }
