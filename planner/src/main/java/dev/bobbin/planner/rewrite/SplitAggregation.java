@@ -4,6 +4,7 @@ import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -20,6 +21,7 @@ import dev.bobbin.planner.logical.ComputeNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Aggregations in two steps: over fine groups, then over those results. The second step ignores nulls. */
 final class SplitAggregation {
@@ -48,7 +50,8 @@ final class SplitAggregation {
             case AggregateNames.MIN, AggregateNames.MAX ->
                 aggregation.arguments().size() == 1;
             // A REAL sum is accumulated as a DOUBLE, so rounding it between the steps would change it.
-            case AggregateNames.SUM -> type != SimpleType.REAL;
+            // A first sum of months can overflow although the result fits, and no function converts it to a wider type.
+            case AggregateNames.SUM -> type != SimpleType.REAL && type != SimpleType.INTERVAL_YEAR_TO_MONTH;
             // The sum of wider decimals may not fit a decimal, although their average does.
             case AggregateNames.AVG ->
                 type == SimpleType.DOUBLE
@@ -123,16 +126,24 @@ final class SplitAggregation {
                 type);
     }
 
-    /** Integers are summed as decimals, because the first step's sum may exceed 64 bits although the result does not. */
     private Expression addSum(Aggregation sum) {
-        if (sum.output().type() != SimpleType.BIGINT) {
-            return addSteps(sum, AggregateNames.SUM);
+        Type type = sum.output().type();
+        ColumnReference term = sum.arguments().getFirst();
+        if (type == SimpleType.INTERVAL_DAY_TO_SECOND) {
+            Expression millis =
+                    addIntegerSum(new Call("to_milliseconds", List.of(term), SimpleType.BIGINT), sum.filter());
+            return new Call(Operators.MULTIPLY, List.of(new Expression.Literal(type, Value.of(1L)), millis), type);
         }
+        return type == SimpleType.BIGINT ? addIntegerSum(term, sum.filter()) : addSteps(sum, AggregateNames.SUM);
+    }
+
+    /** Integers are summed as decimals, because the first step's sum may exceed 64 bits although the result does not. */
+    private Expression addIntegerSum(Expression term, @Nullable ColumnReference filter) {
         Aggregation wideSum = new Aggregation(
                 allocator.allocate(new DecimalType(DecimalType.MAX_PRECISION, 0)),
                 AggregateNames.SUM,
-                List.of(input.add(Calls.cast(sum.arguments().getFirst(), new DecimalType(BIGINT_PRECISION, 0)))));
-        return Calls.cast(addSteps(wideSum.withFilter(sum.filter()), AggregateNames.SUM), SimpleType.BIGINT);
+                List.of(input.add(Calls.cast(term, new DecimalType(BIGINT_PRECISION, 0)))));
+        return Calls.cast(addSteps(wideSum.withFilter(filter), AggregateNames.SUM), SimpleType.BIGINT);
     }
 
     private ColumnReference addSteps(Aggregation aggregation, String secondName) {
