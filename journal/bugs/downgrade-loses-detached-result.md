@@ -5,4 +5,4 @@
 - **Cause:** The steps replaced the gateways first, and the drain of a 0.2.0 gateway ignores such results.
 - **Fix:** The procedure replaces the gateways last. The code of 0.2.0 cannot change.
 - **Cost:** None.
-- **Test:** A script that follows the new steps with both releases. The test suite has no binary of 0.2.0; the wait of the newer drain is tested for [drain-forgets-readers](drain-forgets-readers.md).
+- **Test:** A script that follows the new steps with both releases. The test suite has no test of this fix: it changes only the manual's order of steps, and the two orders differ only with a gateway of 0.2.0, whose binary the suite lacks. The wait of the newer drain is tested for [drain-forgets-readers](drain-forgets-readers.md).

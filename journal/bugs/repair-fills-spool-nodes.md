@@ -6,5 +6,5 @@
 - **Fix:** `SpaceBalancer` moves results from nodes over 80% full to much emptier ones, in rounds, while no repair runs. A limit on repairs was rejected, since it leaves results on one replica.
 - **Cost:** One more copy of each moved object. Queries lack space while the node is absent, and until the first moves end. More compaction on a node over 80% full. Not timed.
 - **Second fix:** Moves of objects under 1 MiB raised the total use by 12%, since a segment was compacted only when half of it was deleted. An eighth now suffices on such a node (`NodeLifecycleTest.nearlyFullNodeCompactsAPartlyDeletedSegment`).
-- **Third fix:** A tester found nodes that stayed full, because a repair had taken the space that compaction needs. Repairs now leave 2% of a node, at most 256 MB (`repairLeavesSpaceForCompaction`).
+- **Third fix:** See [full-spool-node-cannot-compact](full-spool-node-cannot-compact.md).
 - **Test:** `ResultDurabilityTest.resultsMoveBackAfterTheirRepairHasFilledTheOtherNodes`.
