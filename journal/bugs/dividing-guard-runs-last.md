@@ -5,4 +5,6 @@
 - **Cause:** Divisions and casts from text run last, since they usually need guards themselves.
 - **Fix:** `ConjunctOrder` also runs a copy under TRY first, if a later conjunct can fail.
 - **Cost:** The guard runs twice for the rows that pass it. Not timed.
+- **Open:** A guard that reads two tables can still run after the function. `divisionOverTwoTablesGuardsAFunction` and
+  `castFromTextOfTwoTablesGuardsAFunction` are expected failures.
 - **Test:** `GuardedExpressionTest.guardWithACastFromTextRunsBeforeALaterFunction`.

@@ -8,3 +8,4 @@
 - **Failed attempts:** A step backward was rejected in design, since timestamps must not run backward.
 - **Cost:** One request a second to each other coordinator.
 - **Test:** `QueryReportTest.timestampsRecoverAfterALeaderClockIsCorrected` and `stepOfAllClocksChangesTheTimestampsButNoTimeLimit`.
+  `timestampsRecoverAfterTwoClocksAreCorrected` and `timestampsRecoverAfterTheOnlyClockIsCorrected` are expected failures.

@@ -8,4 +8,6 @@
   longer than the limit below gets no priority, so those cases can still starve.
 - **Failed attempts:** None. Letting the oldest running statement commit first was rejected, since the loser's repetition is the youngest.
 - **Cost:** Those commits wait up to twice the last run's time and 5 s, and at most a quarter of `query.commit-timeout`.
-- **Test:** `CommitPriorityTest`.
+- **Open:** Besides those cases, a commit that is in progress when the priority begins still wins. The priority then lasts for 5 s after the
+  conflict, so a later repetition can meet such a commit again.
+- **Test:** `CommitPriorityTest`, with an expected failure for each of the three open cases.

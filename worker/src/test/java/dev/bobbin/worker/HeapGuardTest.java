@@ -2,6 +2,7 @@ package dev.bobbin.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class HeapGuardTest {
@@ -61,6 +62,17 @@ class HeapGuardTest {
 
         runChecks(60, 1_000, 950);
         assertThat(process.exited).isTrue();
+    }
+
+    /** The evictions free nothing, as when the worker attributes the memory to the wrong attempts. */
+    @Test
+    @ExpectedFailure("uncounted-worker-memory-fails-other-query")
+    void workerSurvivesAHeapThatIsFullOfUncountedMemory() {
+        process.liveFraction = 0.99;
+
+        runChecks(300, 100, 95);
+
+        assertThat(process.exited).isFalse();
     }
 
     private void runChecks(int checkCount, long intervalMillis, long collectionMillis) {

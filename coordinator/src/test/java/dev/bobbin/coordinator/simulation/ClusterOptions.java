@@ -46,6 +46,12 @@ final class ClusterOptions {
     /** Whether log entries pass through their encoding, which is slow. */
     boolean encodeEntries = true;
 
+    /** Whether each query reads a table that its user may read only through a view. */
+    boolean readsHiddenRows;
+
+    /** If false, a leader has no other clock to compare its own with, like the only coordinator of a cluster. */
+    boolean hasPeerClocks = true;
+
     InsertedBug bug = InsertedBug.NONE;
 
     /** @param json the resource groups, with single quotes */

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** One client inserts without a pause, while another submits a slower MERGE again after each conflict. */
 class CommitPriorityTest {
+    private static final int MAX_RUN_COUNT = 10;
     private static final QuerySpec INSERT = createSpec(Operation.INSERT, 100);
     private static final QuerySpec MERGE = createSpec(Operation.MERGE, 20_000);
 
@@ -93,6 +94,52 @@ class CommitPriorityTest {
         insertUntilEnded(merge);
 
         assertThat(merge.failure).isNull();
+    }
+
+    @Test
+    @ExpectedFailure("writer-starves-on-conflicts")
+    void repeatedStatementCommitsDespiteTheInsertsOfAnotherEngine() {
+        SimulatedClient merge = cluster.submit(MERGE);
+        for (int runCount = 0; runCount < MAX_RUN_COUNT; runCount++) {
+            cluster.events.runFor(10_000);
+            cluster.catalog.commitExternalInsert();
+            cluster.runUntilDone(merge);
+            if (merge.failure == null) {
+                break;
+            }
+            merge = submitAgain(merge);
+        }
+
+        assertThat(cluster.catalog.isCommitted(merge.queryId)).isTrue();
+    }
+
+    @Test
+    void promptRepetitionCommitsDespiteCommitsInProgress() {
+        assertThat(repeatDuringCommits(0)).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("writer-starves-on-conflicts")
+    void repetitionAfterSixSecondsCommitsDespiteCommitsInProgress() {
+        assertThat(repeatDuringCommits(6000)).isTrue();
+    }
+
+    /**
+     * Repeats a MERGE {@code delayMillis} and 1 s after each conflict, when an INSERT is ready to commit and a short outage of the catalog
+     * prolongs a commit that has begun. Returns whether a run of the MERGE has committed.
+     */
+    private boolean repeatDuringCommits(long delayMillis) {
+        SimulatedClient merge = cluster.submit(MERGE);
+        insertUntilEnded(merge);
+        for (int runCount = 1; runCount < MAX_RUN_COUNT && merge.failure != null; runCount++) {
+            cluster.events.runFor(delayMillis);
+            cluster.catalog.outageEndMillis = cluster.events.getMillis() + 3000;
+            cluster.submit(INSERT);
+            cluster.events.runFor(1000);
+            merge = submitAgain(merge);
+            cluster.runUntilDone(merge);
+        }
+        return cluster.catalog.isCommitted(merge.queryId);
     }
 
     /** The effect is that of a commit that began before the priority. */

@@ -130,7 +130,7 @@ class QueryIsolationTest {
     }
 
     @Test
-    @ExpectedFailure("leader-crash-after-a-minute-not-attributed")
+    @ExpectedFailure("late-leader-crash-not-attributed")
     void queryThatStopsEveryLeaderOverAMinuteAfterItsResumptionFails() {
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 4 * HOUR_MILLIS));
         cluster.events.runFor(2000);
@@ -145,7 +145,7 @@ class QueryIsolationTest {
     }
 
     @Test
-    @ExpectedFailure("leader-crash-by-running-attempt-not-attributed")
+    @ExpectedFailure("late-leader-crash-not-attributed")
     void queryWhoseRunningAttemptStopsEveryLeaderFails() {
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 4 * HOUR_MILLIS));
         cluster.events.runFor(2000);

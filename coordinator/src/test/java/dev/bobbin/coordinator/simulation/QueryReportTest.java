@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.api.QueryDetails;
+import dev.bobbin.coordinator.api.QueryStatistics;
 import dev.bobbin.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +51,14 @@ class QueryReportTest {
     }
 
     @Test
+    @ExpectedFailure("timestamps-stay-ahead-after-clock-error")
+    void timestampsRecoverAfterTheOnlyClockIsCorrected() {
+        cluster.options.hasPeerClocks = false;
+
+        assertTimestampsRecoverAfterClockError(List.of(cluster.log.getLeader()));
+    }
+
+    @Test
     void stepOfAllClocksChangesTheTimestampsButNoTimeLimit() {
         SimulatedClient running = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
         long startEpochMillis = measureCreationTime();
@@ -59,6 +68,18 @@ class QueryReportTest {
                 .isBetween(startEpochMillis + stepMillis, startEpochMillis + stepMillis + 60_000);
         cluster.runUntilDone(running);
         assertThat(running.failure).isNull();
+    }
+
+    /** The two queries return the same rows, and differ only in the work that the hidden rows cause. */
+    @Test
+    @ExpectedFailure("explain-depends-on-hidden-rows")
+    void reportedTimesDoNotDependOnHiddenRows() {
+        cluster.options.readsHiddenRows = true;
+        QueryStatistics shortScan = measureStatistics(1000);
+        QueryStatistics longScan = measureStatistics(60_000);
+
+        assertThat(longScan.cpuMillis()).isLessThan(shortScan.cpuMillis() + 10_000);
+        assertThat(longScan.elapsedMillis()).isLessThan(shortScan.elapsedMillis() + 10_000);
     }
 
     private void assertTimestampsRecoverAfterClockError(List<SimulatedCoordinator> members) {
@@ -74,8 +95,12 @@ class QueryReportTest {
     }
 
     private long measureCreationTime() {
-        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        return measureStatistics(10).createdEpochMillis();
+    }
+
+    private QueryStatistics measureStatistics(long taskMillis) {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, taskMillis));
         cluster.runUntilDone(client);
-        return cluster.getDetails(client).status().statistics().createdEpochMillis();
+        return cluster.getDetails(client).status().statistics();
     }
 }

@@ -80,6 +80,12 @@ final class SimulatedCatalog {
         rejectedIds.add(queryId);
     }
 
+    /** Commits an INSERT of another cluster or engine, which no leader of this cluster can delay. */
+    void commitExternalInsert() {
+        version++;
+        table.commit(Operation.INSERT, table.getSnapshotId());
+    }
+
     /** Rejects an uncommitted change permanently if the table has changed in a way that {@code operation} depends on. */
     void detectConflict(QueryId queryId, Operation operation, int readSnapshotId) {
         if (!isCommitted(queryId) && table.hasConflict(operation, readSnapshotId)) {

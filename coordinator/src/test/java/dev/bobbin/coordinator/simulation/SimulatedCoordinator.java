@@ -202,7 +202,7 @@ final class SimulatedCoordinator extends SimulatedProcess {
         @Override
         public OptionalLong findLatestPeerEpochMillis() {
             return cluster.coordinators.stream()
-                    .filter(peer -> !peer.id.equals(id))
+                    .filter(peer -> cluster.options.hasPeerClocks && !peer.id.equals(id))
                     .mapToLong(SimulatedCoordinator::getWallMillis)
                     .max();
         }

@@ -48,7 +48,7 @@ record SimulatedPlanning(SimulatedCoordinator process) implements QueryPlanning 
             Admission admission = new Admission(
                     List.of(),
                     false,
-                    false,
+                    process.cluster.options.readsHiddenRows,
                     spec.changesCatalog()
                             ? SimulatedChanges.planChange(query.queryId(), process.cluster.catalog.table)
                             : null,

@@ -241,7 +241,7 @@ class SpoolCapacityTest {
     }
 
     @Test
-    @ExpectedFailure("large-query-waits-on-full-spool")
+    @ExpectedFailure("stage-output-fills-spool")
     void stageOutputOfOneUserDelaysNoLargeQueryOfAnother() {
         assertQueryRunsOnFullSpool(QuerySpec.of(createStage(0, 20, List.of(), 10), StageSpec.of(1, 1, List.of(0), 10)));
     }

@@ -62,7 +62,7 @@ class QueryStatisticsIT {
 
     /** The first 100,000 rows are 60% of the file, and more than the estimated row count of the whole file. */
     @Test
-    @ExpectedFailure("bytes-read-estimated-for-partial-scan")
+    @ExpectedFailure("rows-read-is-an-estimate")
     void countsTheBytesOfAPartialScan() throws IOException {
         JsonNode statistics =
                 fetchStatistics(client.post("SELECT max(note) FROM (SELECT note FROM lake.sales.notes LIMIT 100000)"));

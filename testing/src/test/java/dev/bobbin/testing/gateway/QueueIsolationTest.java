@@ -105,7 +105,7 @@ class QueueIsolationTest {
 
     /** The open transaction stands for another gateway that is paused during a write. */
     @Test
-    @ExpectedFailure("paused-writer-blocks-sqlite")
+    @ExpectedFailure("paused-gateway-blocks-shared-sqlite")
     void pausedWriterOfASharedStoreDelaysNoStatement() throws SQLException {
         startGateway(Map.of());
         try (Connection connection = connectToStore();

@@ -97,7 +97,7 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("condition-before-correlation")
+    @ExpectedFailure("correlated-subqueries-copy-outer-query")
     void conditionOfASubqueryRunsAfterItsCorrelation() {
         String from = "FROM refs r WHERE r.kind = k.kind AND CAST(text AS integer) > 990";
         assertValue("SELECT count(*) FROM kinds k WHERE name = 'order' AND EXISTS (SELECT 1 " + from + ")", 1);
@@ -128,7 +128,7 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("function-in-join-condition")
+    @ExpectedFailure("join-key-with-function-is-quadratic")
     void functionInAJoinKeyIsNotEvaluatedForARowThatAnotherKeyDrops() {
         assertValue(
                 "SELECT count(*) FROM refs r JOIN orders o ON r.kind * 100 = o.id + 99 AND CAST(o.id AS varchar) = url_decode(r.text)",
@@ -155,7 +155,7 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("equality-in-correlation-domain")
+    @ExpectedFailure("correlation-loses-join-key")
     void equalityInTheDomainOfACorrelationIsNotEvaluatedForDroppedRows() {
         assertValue(
                 "SELECT sum((SELECT count(*) FROM orders o WHERE o.id < r.divisor)) FROM %s WHERE CAST(text AS bigint) = r.id"
@@ -237,7 +237,7 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("function-in-join-condition")
+    @ExpectedFailure("join-key-with-function-is-quadratic")
     void keyOfAnOuterJoinIsNotEvaluatedForARowThatAnotherKeyDrops() {
         assertValue(
                 "SELECT count(o.id) FROM refs r LEFT JOIN orders o ON r.kind * 100 = o.id + 99 AND CAST(o.id AS varchar) = url_decode(r.text)",
@@ -249,6 +249,14 @@ class GuardedExpressionTest {
     void divisionOverTwoTablesGuardsAFunction() {
         assertValue(
                 "SELECT count(*) FROM refs r JOIN kinds k ON r.kind = k.kind WHERE 10 / (r.kind + length(name)) = 1 AND url_decode(text) = text",
+                500);
+    }
+
+    @Test
+    @ExpectedFailure("dividing-guard-runs-last")
+    void castFromTextOfTwoTablesGuardsAFunction() {
+        assertValue(
+                "SELECT count(*) FROM refs r JOIN kinds k ON r.kind = k.kind WHERE CAST(IF(name = 'order', text, '0') AS integer) > 0 AND url_decode(text) = text",
                 500);
     }
 
