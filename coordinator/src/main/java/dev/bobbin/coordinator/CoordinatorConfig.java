@@ -16,7 +16,7 @@ public final class CoordinatorConfig {
     public static final ConfigKey<Duration> CLIENT_TIMEOUT = ConfigKey.ofDuration(
             "query.client-timeout",
             "5m",
-            "An unfinished query fails after this long without a client request. Failovers add up to a minute in total, and up to 5 s each.");
+            "An unfinished query fails after this long without a client request. Failovers add up to a minute in total, and up to 5 s each. A leader that no gateway reaches first waits up to 5 minutes for one.");
     public static final ConfigKey<Duration> RESULT_RETENTION = ConfigKey.ofDuration(
             "query.result-retention", "15m", "An ended query and its pages stay this long after the last request.");
     public static final ConfigKey<Duration> DETACHED_RESULT_RETENTION = ConfigKey.ofDuration(

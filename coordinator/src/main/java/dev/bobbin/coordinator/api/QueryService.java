@@ -46,8 +46,8 @@ public interface QueryService {
      */
     CompletableFuture<Optional<byte[]>> readPage(QueryId queryId, long pageIndex, LongPredicate admission);
 
-    /** Counts as a client request, which postpones the query's abandonment or expiry. */
-    void touch(QueryId queryId);
+    /** Counts as a client request, which postpones the query's abandonment or expiry. Completes once a failover cannot undo that. */
+    CompletableFuture<Void> touch(QueryId queryId);
 
     /** Notes that a gateway reaches this coordinator, whether or not it leads. */
     void recordGatewayProbe();

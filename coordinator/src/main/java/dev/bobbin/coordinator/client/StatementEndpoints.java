@@ -199,7 +199,7 @@ final class StatementEndpoints {
         QueryStatus status = authorizeRequest(call);
         if (!mustAwaitSubmitter(call, status)) {
             openResults.add(status.queryId());
-            service.touch(status.queryId());
+            ServiceCalls.await(service.touch(status.queryId()));
         }
         return HttpReply.ofStatus(HttpStatus.OK_200);
     }

@@ -135,18 +135,21 @@ final class StatusEndpoints {
                         HttpStatus.CONFLICT_409, "Query " + queryId + " has finished or is committing its change");
     }
 
-    /** Starts a detached query in place of its client's first poll. Any other query waits for its client. */
+    /** Starts a detached query in place of its client's first poll. For any other query, only the client timeout restarts. */
     HttpReply startQuery(HttpCall call) throws InterruptedException {
         QueryStatus status = ServiceCalls.getAuthorizedStatus(service, call);
         if (SessionProperties.getValue(status.session(), SessionProperties.DETACHED)) {
             ServiceCalls.await(service.start(status.queryId(), Duration.ZERO));
+        } else {
+            ServiceCalls.await(service.touch(status.queryId()));
         }
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 
-    /** Keeps a registration whose start a gateway delays for a limit. */
+    /** Counts a client request that a gateway has answered itself. */
     HttpReply recordHeartbeat(HttpCall call) throws InterruptedException {
-        service.touch(ServiceCalls.getAuthorizedStatus(service, call).queryId());
+        ServiceCalls.await(
+                service.touch(ServiceCalls.getAuthorizedStatus(service, call).queryId()));
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 

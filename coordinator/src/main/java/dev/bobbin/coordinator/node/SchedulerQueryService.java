@@ -121,8 +121,8 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public void touch(QueryId queryId) {
-        notifyLeader(requests -> requests.touch(queryId));
+    public CompletableFuture<Void> touch(QueryId queryId) {
+        return callLeader(requests -> requests.touch(queryId));
     }
 
     @Override

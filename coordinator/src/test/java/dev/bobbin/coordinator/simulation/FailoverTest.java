@@ -9,12 +9,13 @@ import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.leader.Coordinator;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.ClusterState;
-import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.core.session.Session;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
 import dev.bobbin.worker.protocol.WorkerInfo;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,8 +51,13 @@ class FailoverTest {
         cluster.log.getLeader().crash(true);
         cluster.events.runFor(5000);
 
-        assertThat(cluster.getLeaderRequests().start(client.queryId, 1000)).isCompleted();
-        assertThat(cluster.getLeaderRequests().start(client.queryId, 1000)).isNotDone();
+        CompletableFuture<?> firstPoll = cluster.getLeaderRequests().start(client.queryId, 1000);
+        CompletableFuture<?> secondPoll = cluster.getLeaderRequests().start(client.queryId, 1000);
+        // The restart of the client timeout takes one log entry.
+        cluster.events.runFor(50);
+
+        assertThat(firstPoll).isCompleted();
+        assertThat(secondPoll).isNotDone();
     }
 
     @Test
@@ -250,20 +256,62 @@ class FailoverTest {
         assertThat(polling.isDone()).isFalse();
     }
 
-    /** The client's poll at the failover is answered by a gateway, so no leader sees it. */
-    @Test
-    @ExpectedFailure("poll-without-leader-not-counted")
-    void clientWhoseLastPollReachedNoLeaderKeepsItsTimeout() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestThatALeaderAnswersJustBeforeItsCrashRestartsTheClientTimeout(boolean poll) {
         SimulatedCluster cluster = SimulatedCluster.start(options);
-        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS));
+        SimulatedClient client = submitIdleGatewayQuery(cluster);
+        CompletableFuture<?> response = poll
+                ? cluster.getLeaderRequests().start(client.queryId, 0)
+                : cluster.getLeaderRequests().touch(client.queryId);
+        cluster.events.runUntil("the response", 1000, response::isDone);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(290_000);
+
+        assertThat(response).isCompleted();
+        assertThat(cluster.getDetails(client).status().failure()).isNull();
+    }
+
+    /** A gateway has answered the client's poll during the outage, and reports it afterward. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clientWhoseLastPollReachedNoLeaderKeepsItsTimeout(boolean failover) {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = submitIdleGatewayQuery(cluster);
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = true);
+        if (failover) {
+            cluster.log.getLeader().crash(true);
+        }
+        cluster.events.runFor(200_000);
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = false);
+        cluster.events.runFor(5000);
+        var _ = cluster.getLeaderRequests().touch(client.queryId);
+        cluster.events.runFor(240_000);
+
+        assertThat(cluster.getDetails(client).status().failure()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200000, 12000", "302000, 0"})
+    void outageOfTheGatewaysDelaysAnAbandonmentForALimitedTime(long outageMillis, long contactMillis) {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = submitIdleGatewayQuery(cluster);
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = true);
+        cluster.events.runFor(outageMillis);
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = false);
+        cluster.events.runFor(contactMillis);
+
+        assertThat(cluster.getDetails(client).status().failure().name()).isEqualTo("ABANDONED_QUERY");
+    }
+
+    /** Returns the client of a running query, 4 minutes after its last poll. */
+    private static SimulatedClient submitIdleGatewayQuery(SimulatedCluster cluster) {
+        SimulatedClient client = cluster.submit(
+                QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS), Session.of("user", null, null, 0), 0L);
         cluster.events.runFor(2000);
         client.stopped = true;
         cluster.events.runFor(240_000);
-        cluster.log.handOver(cluster.log.getLeader(), cluster.log.getLeader());
-        cluster.events.runFor(240_000);
-
-        assertThat(cluster.checker.state.findQuery(client.queryId).filter(query -> !query.hasEnded()))
-                .isPresent();
+        return client;
     }
 
     @Test
@@ -276,7 +324,7 @@ class FailoverTest {
             cluster.events.runFor(1000);
             cluster.log.handOver(cluster.log.getLeader(), cluster.coordinators.get(failoverCount % 3));
             cluster.events.runFor(290_000);
-            cluster.getLeaderRequests().touch(client.queryId);
+            var _ = cluster.getLeaderRequests().touch(client.queryId);
         }
 
         assertThat(cluster.checker.state.findQuery(client.queryId).filter(query -> !query.hasEnded()))

@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The queries whose first poll may have reached no leader. The next leader starts those that are detached, because their clients
- * may have left. They are in the store, so any gateway delivers them after a restart.
+ * The polls and heartbeats that may have reached no leader. The next leader restarts their queries' client timeouts. For a first poll it
+ * also starts a detached query, because its client may have left. They are in the store, so any gateway delivers them after a restart.
  */
 public final class PendingStarts implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PendingStarts.class);
@@ -36,13 +36,36 @@ public final class PendingStarts implements AutoCloseable {
     /** From this number of starts on, only those of live queries are added. Only a leader can validate the others. */
     private static final int MAX_UNVALIDATED_START_COUNT = 10_000;
 
+    /** Precedes the ID in the column {@code query_id} of a request that must not start its query. */
+    private static final String HEARTBEAT_PREFIX = "touch:";
+
     /** @param requiredOwner empty for an administrator */
-    private record Start(QueryId queryId, String requiredOwner) {
+    private record Start(QueryId queryId, String requiredOwner, boolean heartbeatOnly) {
+        Start(QueryId queryId, HttpFields ownerHeaders, boolean heartbeatOnly) {
+            this(queryId, Strings.nullToEmpty(ownerHeaders.get(ProtocolHeaders.REQUIRED_OWNER)), heartbeatOnly);
+        }
+
+        static Optional<Start> parseRow(String key, String requiredOwner) {
+            boolean heartbeatOnly = key.startsWith(HEARTBEAT_PREFIX);
+            String queryId = heartbeatOnly ? key.substring(HEARTBEAT_PREFIX.length()) : key;
+            return QueryId.isValid(queryId)
+                    ? Optional.of(new Start(new QueryId(queryId), requiredOwner, heartbeatOnly))
+                    : Optional.empty();
+        }
+
+        String formatKey() {
+            return (heartbeatOnly ? HEARTBEAT_PREFIX : "") + queryId.value();
+        }
+
         OutgoingRequest createRequest() {
             HttpFields headers = requiredOwner.isEmpty()
                     ? HttpFields.EMPTY
                     : HttpFields.build().add(ProtocolHeaders.REQUIRED_OWNER, requiredOwner);
-            return new OutgoingRequest("POST", CoordinatorPaths.QUERIES + "/" + queryId + "/start", headers, "");
+            return new OutgoingRequest(
+                    "POST",
+                    CoordinatorPaths.QUERIES + "/" + queryId + (heartbeatOnly ? "/heartbeat" : "/start"),
+                    headers,
+                    "");
         }
     }
 
@@ -64,23 +87,33 @@ public final class PendingStarts implements AutoCloseable {
 
     /** The start is on disk when this returns, unless the store is down. The leader checks the owner in {@code ownerHeaders}. */
     void addStart(Cluster cluster, QueryId queryId, HttpFields ownerHeaders) {
-        Start start = new Start(queryId, Strings.nullToEmpty(ownerHeaders.get(ProtocolHeaders.REQUIRED_OWNER)));
+        addRequest(cluster, new Start(queryId, ownerHeaders, false));
+    }
+
+    /** Like {@link #addStart}, but never starts the query. */
+    void addHeartbeat(Cluster cluster, QueryId queryId, HttpFields ownerHeaders) {
+        addRequest(cluster, new Start(queryId, ownerHeaders, true));
+    }
+
+    private void addRequest(Cluster cluster, Start start) {
+        QueryId queryId = start.queryId();
         if ((undelivered.size() < MAX_UNVALIDATED_START_COUNT
                         || cluster.getLiveQueries().contains(queryId))
                 && undelivered.add(start)) {
             try {
                 database.update(
                         "INSERT INTO pending_start (query_id, required_owner) VALUES (?, ?)",
-                        queryId.value(),
+                        start.formatKey(),
                         start.requiredOwner());
             } catch (StoreUnavailableException e) {
-                LOG.warn("The start of query {} is only in memory: {}", queryId, e.getMessage());
+                LOG.warn("A held request for query {} is only in memory: {}", queryId, e.getMessage());
             }
         }
     }
 
     boolean hasStart(QueryId queryId) {
-        return undelivered.stream().anyMatch(start -> start.queryId().equals(queryId));
+        return undelivered.stream()
+                .anyMatch(start -> !start.heartbeatOnly() && start.queryId().equals(queryId));
     }
 
     private void deliverStarts() throws InterruptedException {
@@ -95,15 +128,12 @@ public final class PendingStarts implements AutoCloseable {
         database.updateAll(
                 "DELETE FROM pending_start WHERE query_id = ? AND required_owner = ?",
                 delivered.stream()
-                        .<@Nullable Object[]>map(
-                                start -> new Object[] {start.queryId().value(), start.requiredOwner()})
+                        .<@Nullable Object[]>map(start -> new Object[] {start.formatKey(), start.requiredOwner()})
                         .toList());
         for (Map.Entry<String, String> row : database.query(
                 "SELECT query_id, required_owner FROM pending_start",
                 row -> Map.entry(row.getString(1), row.getString(2)))) {
-            if (QueryId.isValid(row.getKey())) {
-                undelivered.add(new Start(new QueryId(row.getKey()), row.getValue()));
-            }
+            Start.parseRow(row.getKey(), row.getValue()).ifPresent(undelivered::add);
         }
     }
 
@@ -114,8 +144,11 @@ public final class PendingStarts implements AutoCloseable {
             return settings.hasUnknownClusterExpired(start.queryId().getClusterId());
         }
         return (cancellations.deliverBeforePoll(start.queryId())
-                && dispatcher.admitStart(
-                        cluster.get(), start.queryId(), start.createRequest().headers())
+                && (start.heartbeatOnly()
+                        || dispatcher.admitStart(
+                                cluster.get(),
+                                start.queryId(),
+                                start.createRequest().headers()))
                 && cluster.get()
                         .getLeader()
                         .sendOnce(start.createRequest(), Deadline.after(REQUEST_TIMEOUT))

@@ -244,6 +244,8 @@ public final class StatementProxy {
         if (reply.isEmpty()) {
             if (call.getPath().endsWith("/0") && !client.expired()) {
                 starts.addStart(cluster, call.getQueryId(), request.headers());
+            } else {
+                starts.addHeartbeat(cluster, call.getQueryId(), request.headers());
             }
             if (cluster.getLiveQueries().isStartBlocked(call.getQueryId())
                     && cluster.getLeader().findReport().isPresent()) {
@@ -376,10 +378,14 @@ public final class StatementProxy {
         return call.getQueryId().getClusterId().equals(ClusterDefinition.GATEWAY_ID);
     }
 
-    /** A client stops its heartbeats after three failures, and a new leader restarts the abandonment timer anyway. */
+    /** A client stops its heartbeats after three failures, so one that reaches no leader is saved and acknowledged. */
     private HttpReply sendHeartbeat(HttpCall call) throws InterruptedException {
         OutgoingRequest request = createRequest(call, new PollingClient(authenticator.authenticate(call), false));
-        Optional<HttpReply> reply = getOwner(call.getQueryId()).getLeader().sendOnce(request, Deadline.after(holdTime));
+        Cluster cluster = getOwner(call.getQueryId());
+        Optional<HttpReply> reply = cluster.getLeader().sendOnce(request, Deadline.after(holdTime));
+        if (reply.isEmpty()) {
+            starts.addHeartbeat(cluster, call.getQueryId(), request.headers());
+        }
         return HttpReply.ofStatus(reply.map(HttpReply::status).orElse(HttpStatus.OK_200));
     }
 

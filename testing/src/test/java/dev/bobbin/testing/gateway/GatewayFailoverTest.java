@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,29 @@ class GatewayFailoverTest {
 
         cluster.setLeader(2);
         assertThat(client.pollForRows(held)).isEqualTo(second);
+    }
+
+    @Test
+    void reportsTheRequestsThatReachedNoLeaderAfterGatewayRestart() {
+        start(Map.of());
+        JsonNode polled = client.post("wait");
+        JsonNode attached = client.post("wait");
+        JsonNode attachment = client.post("CALL system.runtime.attach_query('" + getId(attached) + "')");
+        JsonNode detached =
+                client.withHeader("X-Trino-Session", "detached=true").post("wait");
+        JsonNode silent = client.post("wait");
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        client.poll(polled);
+        client.poll(attachment);
+        assertThat(client.getStatus("HEAD", getNextPath(detached))).isEqualTo(200);
+        deployment.stopGateway("gateway");
+        cluster.setLeader(1);
+        deployment.startGateway("gateway");
+
+        Await.until(() -> Stream.of(polled, attached, detached)
+                .allMatch(response -> deployment.getQuery(response).heartbeatReceived));
+        assertThat(deployment.getQuery(silent).heartbeatReceived).isFalse();
+        assertThat(cluster.countStarted()).isZero();
     }
 
     @Test

@@ -217,8 +217,11 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public void touch(QueryId queryId) {
-            queries.get(queryId).heartbeatReceived = true;
+        public CompletableFuture<Void> touch(QueryId queryId) {
+            return callQuery(queryId, query -> {
+                query.heartbeatReceived = true;
+                return completedFuture(null);
+            });
         }
 
         @Override

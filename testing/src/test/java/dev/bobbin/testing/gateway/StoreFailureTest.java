@@ -315,6 +315,23 @@ class StoreFailureTest {
     }
 
     /** Stops the first gateway, ends the outages, and returns the name of the error that a second gateway gives the query. */
+    @Test
+    @ExpectedFailure("poll-without-leader-not-counted")
+    void aPollThatReachesNeitherTheStoreNorALeaderOutlastsItsGateway() throws SQLException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode registered = client.post("wait");
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        executeInStore("ALTER TABLE pending_start RENAME COLUMN query_id TO unreadable");
+        client.poll(registered);
+        deployment.stopGateway("first");
+        executeInStore("ALTER TABLE pending_start RENAME COLUMN unreadable TO query_id");
+        deployment.clusters.getFirst().setLeader(1);
+        deployment.startReadyGateway("second");
+
+        assertThat(Polling.waitUntil(Duration.ofSeconds(2), () -> deployment.getQuery(registered).heartbeatReceived))
+                .isTrue();
+    }
+
     private String finishWithoutFirstGateway(JsonNode queued) throws SQLException {
         deployment.stopGateway("first");
         endQueueOutage();

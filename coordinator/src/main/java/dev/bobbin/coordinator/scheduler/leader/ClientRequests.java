@@ -67,6 +67,7 @@ public final class ClientRequests {
     private final EndedQueries endedQueries;
     private final StatusReporter reporter;
     private final CommitGate commitGate;
+    private final QueryDeadlines deadlines;
 
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
     private long requestCount;
@@ -81,7 +82,8 @@ public final class ClientRequests {
             SpoolManager spool,
             StatementStarter planner,
             StatusReporter reporter,
-            CommitGate commitGate) {
+            CommitGate commitGate,
+            QueryDeadlines deadlines) {
         this.context = context;
         this.queries = queries;
         this.statementQuota = statementQuota;
@@ -91,6 +93,7 @@ public final class ClientRequests {
         this.endedQueries = endedQueries;
         this.reporter = reporter;
         this.commitGate = commitGate;
+        this.deadlines = deadlines;
     }
 
     public CompletableFuture<QueryStatus> register(String sql, Session session, @Nullable Long gatewayWaitMillis) {
@@ -135,8 +138,7 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<QueryStatus> start(QueryId queryId, long maxWaitMillis) {
-        return handleRequest(queryId, (query, response) -> {
-            recordRequest(query);
+        return handleClientRequest(queryId, (query, response) -> {
             Optional<QueryRun> live = queries.find(queryId);
             // The first poll of an inherited query has already waited for the failover.
             if (live.isEmpty() || (live.get().recordPoll() && query.hasStarted())) {
@@ -169,8 +171,7 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<PageLocation> locatePage(QueryId queryId, long pageIndex) {
-        return handleRequest(queryId, (query, response) -> {
-            recordRequest(query);
+        return handleClientRequest(queryId, (query, response) -> {
             Optional<Failure> releaseReason = query.findResultReleaseReason();
             if (releaseReason.isPresent()) {
                 response.completeExceptionally(new BobbinException(releaseReason.get(), null));
@@ -204,13 +205,12 @@ public final class ClientRequests {
         spool.verifyReplicas(object);
     }
 
-    public void touch(QueryId queryId) {
-        context.getState().findQuery(queryId).ifPresent(this::recordRequest);
+    public CompletableFuture<Void> touch(QueryId queryId) {
+        return handleClientRequest(queryId, (_, response) -> response.complete(null));
     }
 
     public CompletableFuture<QueryStatus> openReader(QueryId queryId, long readerId) {
-        return handleRequest(queryId, (query, response) -> {
-            recordRequest(query);
+        return handleClientRequest(queryId, (query, response) -> {
             context.getLog().append(new ReaderOpened(queryId, readerId), () -> respondWithStatus(query, response));
         });
     }
@@ -324,9 +324,13 @@ public final class ClientRequests {
         return trackResponse(response);
     }
 
-    private void recordRequest(Query query) {
-        queries.find(query.getId()).ifPresent(run -> run.recordRequest(context.getMillis()));
-        endedQueries.recordRequest(query.getId());
+    /** Like {@link #handleRequest}, but first postpones the query's abandonment or expiry. */
+    private <T> CompletableFuture<T> handleClientRequest(
+            QueryId queryId, BiConsumer<Query, CompletableFuture<T>> handler) {
+        return handleRequest(queryId, (query, response) -> {
+            endedQueries.recordRequest(queryId);
+            deadlines.recordRequest(query, () -> handler.accept(query, response));
+        });
     }
 
     /** An exception fails the response, so that no request stays unanswered. */

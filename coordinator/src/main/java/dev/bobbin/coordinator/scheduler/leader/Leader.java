@@ -115,7 +115,16 @@ final class Leader {
         deadlines = new QueryDeadlines(context, queries);
         CommitGate commitGate = new CommitGate(context, deadlines::checkRunTime);
         requests = new ClientRequests(
-                context, queries, statementQuota, endedQueries, workers, spool, statementPlanner, reporter, commitGate);
+                context,
+                queries,
+                statementQuota,
+                endedQueries,
+                workers,
+                spool,
+                statementPlanner,
+                reporter,
+                commitGate,
+                deadlines);
         committer =
                 new ChangeCommitter(context, catalogChanges, commitGate, spool.getLogWitnesses(), this::describeRun);
         cleaner = new ChangeCleaner(context, catalogChanges);
@@ -132,6 +141,7 @@ final class Leader {
 
     void onGatewayProbe() {
         retainedTexts.recordGatewayProbe();
+        deadlines.recordGatewayProbe();
     }
 
     long getTerm() {

@@ -7,6 +7,7 @@ import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Ends queries that exceed a time limit. */
@@ -17,14 +18,26 @@ public final class QueryDeadlines {
     /** A client has this long to reach a new leader. All failovers together extend its timeout by at most this much. */
     private static final long MAX_GRACE_MILLIS = 60_000;
 
+    /** A longer interval between two gateway probes is an outage, in which a gateway may have answered polls itself. */
+    private static final long MIN_GATEWAY_OUTAGE_MILLIS = 1500;
+
+    /** The default of {@code gateway.failover-timeout}, after which a gateway answers polls with an error. */
+    private static final long MAX_GATEWAY_OUTAGE_MILLIS = 5 * 60_000;
+
+    /** After an outage, the gateways have this long to report the polls that they have answered. */
+    private static final long GATEWAY_REPORT_MILLIS = 10_000;
+
     private final LeaderContext context;
     private final LiveQueries queries;
     private long lastAvailableMillis;
     private long reachableSinceMillis;
+    private long lastGatewayProbeMillis;
+    private long gatewayReportDeadlineMillis = Long.MIN_VALUE;
 
     public QueryDeadlines(LeaderContext context, LiveQueries queries) {
         this.context = context;
         this.queries = queries;
+        lastGatewayProbeMillis = context.getMillis();
         restartTimers();
     }
 
@@ -38,6 +51,29 @@ public final class QueryDeadlines {
         lastAvailableMillis = context.getMillis();
         reachableSinceMillis = lastAvailableMillis;
         queries.getAll().forEach(run -> run.restartClientTimer(lastAvailableMillis));
+    }
+
+    /** Restarts the query's client timeout. {@code onSaved} runs once the next leader cannot inherit the earlier idle time. */
+    public void recordRequest(Query query, Runnable onSaved) {
+        Optional<QueryRun> live = queries.find(query.getId());
+        // The second condition covers a first ClientIdle that is not applied yet.
+        boolean idleTimeLogged = live.isPresent()
+                && !query.isDetached()
+                && (query.getClientIdleMillis() > 0
+                        || context.getMillis() - live.get().getLastRequestMillis() >= IDLE_STEP_MILLIS);
+        live.ifPresent(run -> run.recordRequest(context.getMillis()));
+        if (idleTimeLogged) {
+            context.getLog().append(new ClientIdle(query.getId(), 0), onSaved);
+        } else {
+            onSaved.run();
+        }
+    }
+
+    public void recordGatewayProbe() {
+        if (context.getMillis() - lastGatewayProbeMillis > MIN_GATEWAY_OUTAGE_MILLIS) {
+            gatewayReportDeadlineMillis = context.getMillis() + GATEWAY_REPORT_MILLIS;
+        }
+        lastGatewayProbeMillis = context.getMillis();
     }
 
     /** @param unavailableReason why the cluster cannot run tasks, or null if it can */
@@ -73,7 +109,8 @@ public final class QueryDeadlines {
         long inheritedMillis = idleMillis - idleMillis % IDLE_STEP_MILLIS;
         long graceMillis = Math.min(MAX_GRACE_MILLIS, timeoutMillis);
         boolean inGracePeriod = context.getMillis() - reachableSinceMillis < graceMillis;
-        if (idleMillis - (inGracePeriod ? graceMillis : 0) >= timeoutMillis) {
+        if (idleMillis - (inGracePeriod ? graceMillis : 0) >= timeoutMillis
+                && !mayHaveUnreportedPoll(run.getState(), idleMillis - timeoutMillis)) {
             context.failQuery(
                     run.getId(),
                     StandardErrorCode.ABANDONED_QUERY,
@@ -81,6 +118,15 @@ public final class QueryDeadlines {
         } else if (inheritedMillis != run.getState().getClientIdleMillis()) {
             context.getLog().append(new ClientIdle(run.getId(), inheritedMillis));
         }
+    }
+
+    /** Returns whether a gateway may still report a poll that it answered before the client timeout passed, {@code overdueMillis} ago. */
+    private boolean mayHaveUnreportedPoll(Query query, long overdueMillis) {
+        long silentMillis = context.getMillis() - lastGatewayProbeMillis;
+        return query.getRegistration().gatewayWaitMillis() != null
+                && Math.max(silentMillis, overdueMillis) < MAX_GATEWAY_OUTAGE_MILLIS
+                && (silentMillis > Math.min(overdueMillis, MIN_GATEWAY_OUTAGE_MILLIS)
+                        || context.getMillis() < gatewayReportDeadlineMillis);
     }
 
     private void checkWaits(QueryRun run, @Nullable String unavailableReason) {
