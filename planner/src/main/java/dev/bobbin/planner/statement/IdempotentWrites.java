@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.write.ClientKey;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.core.vector.Value;
@@ -64,18 +65,37 @@ final class IdempotentWrites {
                         context.getSource().tokens().get(),
                         listSessionNames(statement, session),
                         ZoneId.of(session.timeZone()).normalized().getId())));
-        Optional<Long> rowCount = target.catalog().findClientCommit(target.getSchema(), target.getTable(), key);
-        if (rowCount.isPresent()) {
-            return Optional.of(new PlannedStatement.NoChange(
-                    write.updateType(), !(statement instanceof TruncateTable), rowCount.get()));
-        }
+        Supplier<Optional<PlannedStatement>> earlierResult = () -> target.catalog()
+                .findClientCommit(target.getSchema(), target.getTable(), key)
+                .map(rowCount -> new PlannedStatement.NoChange(
+                        write.updateType(), !(statement instanceof TruncateTable), rowCount));
         UnaryOperator<PlannedChange> addKey = change -> new PlannedChange(
                 target.catalog().addClientKey(change.handle(), key), change.updateType(), change.countsRows());
-        return planner.get().map(planned -> switch (planned) {
+        return planUnlessCommitted(planner, earlierResult).map(planned -> switch (planned) {
             case PlannedStatement.Write files ->
                 new PlannedStatement.Write(addKey.apply(files.change()), files.files());
             case PlannedStatement.Change(PlannedChange change) -> new PlannedStatement.Change(addKey.apply(change));
             default -> planned;
+        });
+    }
+
+    /**
+     * Looks for {@code earlierResult} before and after planning. If another run commits in between, {@code planner} can see that run's
+     * table and rows, and its plan can then fail before the commit finds the key.
+     */
+    private static Optional<PlannedStatement> planUnlessCommitted(
+            Supplier<Optional<PlannedStatement>> planner, Supplier<Optional<PlannedStatement>> earlierResult) {
+        return earlierResult.get().or(() -> {
+            Optional<PlannedStatement> planned;
+            try {
+                planned = planner.get();
+            } catch (BobbinException e) {
+                if (e.getFailure().type() != ErrorType.USER_ERROR) {
+                    throw e;
+                }
+                return Optional.of(earlierResult.get().orElseThrow(() -> e));
+            }
+            return earlierResult.get().or(() -> planned);
         });
     }
 

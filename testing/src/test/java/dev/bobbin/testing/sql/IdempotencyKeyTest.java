@@ -2,17 +2,23 @@ package dev.bobbin.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.registry.CatalogLoader;
+import dev.bobbin.connectors.registry.Catalogs;
+import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdempotencyKeyTest {
     private static final String INSERT = "INSERT INTO lake.north.target SELECT id FROM orders";
@@ -21,13 +27,15 @@ class IdempotencyKeyTest {
     @TempDir
     Path warehouse;
 
+    private Catalogs catalogs;
     private LocalEngine engine;
 
     @BeforeEach
     void createTables() {
         Configuration configuration =
                 Configuration.of(Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", warehouse.toString()));
-        engine = new LocalEngine(CatalogLoader.load(configuration), "lake", "north");
+        catalogs = CatalogLoader.load(configuration);
+        engine = new LocalEngine(catalogs, "lake", "north");
         for (String sql : List.of(
                 "CREATE SCHEMA north",
                 "CREATE SCHEMA south",
@@ -81,9 +89,43 @@ class IdempotencyKeyTest {
                 .isEqualTo(REUSED);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE created (id) AS VALUES 1, 2",
+                "CREATE TABLE IF NOT EXISTS created (id) AS VALUES 1, 2",
+                "MERGE INTO target t USING (VALUES 1, 1) s(id) ON t.id = s.id WHEN MATCHED THEN DELETE"
+                        + " WHEN NOT MATCHED THEN INSERT VALUES (s.id)"
+            })
+    void runThatIsPlannedDuringAnotherRunsCommitReturnsItsRowCount(String sql) {
+        Session session = createKeyedSession("north", "UTC");
+        WritableCatalog lake = catalogs.getWritableCatalog("lake");
+        AtomicBoolean hasCommitted = new AtomicBoolean();
+        WritableCatalog racingCatalog = Reflection.newProxy(WritableCatalog.class, (_, method, arguments) -> {
+            Object result = method.invoke(lake, arguments);
+            if (method.getName().equals("findClientCommit") && !hasCommitted.getAndSet(true)) {
+                assertThat(engine.execute(sql, session).errorName()).isNull();
+            }
+            return result;
+        });
+
+        try (LocalEngine racingEngine = new LocalEngine(Catalogs.of(Map.of("lake", racingCatalog)), "lake", "north")) {
+            StatementOutcome outcome = racingEngine.execute(sql, session);
+
+            assertThat(hasCommitted).isTrue();
+            assertThat(outcome.errorName()).isNull();
+            assertThat(outcome.rows())
+                    .isEqualTo(engine.execute("VALUES BIGINT '2'").rows());
+        }
+    }
+
     /** Returns the name of the error, if any. */
     private @Nullable String executeWithKey(String sql, String schema, String timeZone) {
-        Session session = new Session(
+        return engine.execute(sql, createKeyedSession(schema, timeZone)).errorName();
+    }
+
+    private static Session createKeyedSession(String schema, String timeZone) {
+        return new Session(
                 LocalEngine.USER,
                 null,
                 "lake",
@@ -97,6 +139,5 @@ class IdempotencyKeyTest {
                 List.of(),
                 0,
                 0);
-        return engine.execute(sql, session).errorName();
     }
 }
