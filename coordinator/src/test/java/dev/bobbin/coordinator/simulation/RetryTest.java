@@ -2,13 +2,16 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.api.QueryStatistics;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.simulation.SimulatedCluster.StartedAttempt;
+import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.TaskId;
+import dev.bobbin.execution.task.ExecutionErrorCode;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -206,6 +209,49 @@ class RetryTest {
     }
 
     @Test
+    void queryFinishesWhileOnlyWorkersWithFullDisksHaveFreeSlots() {
+        assertThat(runBesideFailingWorkers(ExecutionErrorCode.SPILL_FAILED).failure)
+                .isNull();
+    }
+
+    @Test
+    void queryFinishesWhileOnlyWorkersWithoutTheMountHaveFreeSlots() {
+        assertThat(runBesideFailingWorkers(ConnectorErrorCode.FILE_MISSING).failure)
+                .isNull();
+    }
+
+    @Test
+    void queryFinishesWhileOnlyWorkersWithStorageErrorsHaveFreeSlots() {
+        assertThat(runBesideFailingWorkers(ConnectorErrorCode.STORAGE_ERROR).failure)
+                .isNull();
+    }
+
+    @Test
+    void queryFailsIfTheDisksOfAllWorkersAreFull() {
+        options.workerCount = 15;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.workers.forEach(worker -> worker.immediateError = ExecutionErrorCode.SPILL_FAILED);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 60, 1000));
+
+        assertThat(cluster.measureQueryMillis(client)).isLessThan(5000);
+        assertThat(client.failure.name()).isEqualTo("TASK_RETRIES_EXHAUSTED");
+    }
+
+    @Test
+    void retriesUseAllWorkersAfterAShortOutageOfMostOfThem() {
+        options.workerCount = 15;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.workers.subList(1, 15).forEach(worker -> worker.immediateError = ConnectorErrorCode.STORAGE_ERROR);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 30, 10_000));
+        cluster.events.runUntil("an attempt", 10_000, () -> !cluster.startedAttempts.isEmpty());
+        cluster.events.runFor(1500);
+        cluster.workers.forEach(worker -> worker.immediateError = null);
+
+        assertThat(cluster.runUntilDone(client)).isLessThan(45_000);
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
     void brokenWorkerIsQuarantined() {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         SimulatedWorker broken = cluster.workers.getFirst();
@@ -324,6 +370,17 @@ class RetryTest {
         assertThat(statistics.recomputedTaskCount()).isZero();
         assertThat(statistics.failedAttemptCount()).isEqualTo(interrupted.size());
         assertThat(cluster.log.getTerm()).isEqualTo(1);
+    }
+
+    /** Six of 15 workers fail every attempt. The others are busy for longer than {@code scheduler.quarantine-time}. */
+    private SimulatedClient runBesideFailingWorkers(ErrorCode error) {
+        options.workerCount = 15;
+        options.threadCount = 1;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.workers.subList(0, 6).forEach(worker -> worker.immediateError = error);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 60, 90_000));
+        cluster.runUntilDone(client);
+        return client;
     }
 
     private static long countAttempts(SimulatedCluster cluster, TaskId taskId) {

@@ -104,6 +104,9 @@ final class SimulatedWorker extends SimulatedProcess {
     /** Whether the worker sees none of the tables' files. */
     boolean isUnmounted;
 
+    /** If not null, every attempt fails at once with this error. */
+    ErrorCode immediateError;
+
     /** Whether attempts report no progress, as when a read hangs. */
     boolean stalled;
 
@@ -297,7 +300,8 @@ final class SimulatedWorker extends SimulatedProcess {
                 * slowdown;
         attempt.started = true;
         attempt.startMillis = events.getMillis();
-        attempt.durationMillis = broken ? 1 : plannedMillis + events.random.nextLong(1 + plannedMillis / 4);
+        attempt.durationMillis =
+                broken || immediateError != null ? 1 : plannedMillis + events.random.nextLong(1 + plannedMillis / 4);
         boolean straggles = events.drawChance(cluster.options.stragglerRate);
         attempt.starved = straggles && !cluster.options.stragglersUseCpu;
         attempt.durationMillis *= straggles ? STRAGGLER_SLOWDOWN : 1;
@@ -422,6 +426,9 @@ final class SimulatedWorker extends SimulatedProcess {
                                         .count()
                                 > 1)) {
             return new AttemptFailed(attemptId, OUT_OF_MEMORY, null, createStatistics(attempt.durationMillis));
+        }
+        if (immediateError != null) {
+            return createFailure(attemptId, immediateError, null, attempt.durationMillis);
         }
         if (isUnmounted) {
             return createFailure(attemptId, ConnectorErrorCode.FILE_MISSING, null, attempt.durationMillis);

@@ -246,6 +246,8 @@ final class AttemptTracker {
         } else if (!failure.hasCode(SpoolErrorCode.SPOOL_WRITE_FAILED)
                 || spool.getNodes().canWrite()) {
             state = AttemptState.FAILED;
+            attempt.getWorker().recordFailure(failure.name(), context.getMillis());
+            task.recordReportedError(failure.name(), context.getMillis());
             task.recordWorkerFailure(attempt.getWorker());
             int failureCount = task.getState().getFailedAttempts().size();
             delayTask(task, RETRY_DELAYS_MILLIS[Math.min(failureCount, RETRY_DELAYS_MILLIS.length - 1)]);

@@ -29,6 +29,9 @@ final class TaskDispatcher {
     /** Filling a large cluster takes many passes, so that other events are handled in between. */
     private static final int MAX_TURNS_PER_PASS = 32;
 
+    /** A task with this many failed attempts avoids the workers on which other tasks have failed too. */
+    private static final int MIN_FAILURE_COUNT_FOR_EXCLUSION = 3;
+
     static final long LARGE_COMMAND_BYTES = 1L << 20;
 
     /**
@@ -223,13 +226,29 @@ final class TaskDispatcher {
     private Predicate<RemoteWorker> selectOtherWorkers(TaskRun task) {
         Predicate<RemoteWorker> required = worker -> !task.hasAttemptOn(worker);
         Predicate<RemoteWorker> isUntried = required.and(worker -> !task.avoidsWorker(worker));
+        Predicate<RemoteWorker> isHealthy = isUntried.and(selectHealthyWorkers(task));
         for (Predicate<RemoteWorker> preferred :
-                List.of(isUntried.and(worker -> !retryLimiter.isOnFailingRack(worker)), isUntried)) {
+                List.of(isHealthy.and(worker -> !retryLimiter.isOnFailingRack(worker)), isHealthy, isUntried)) {
             if (workers.getActive().stream().anyMatch(preferred)) {
                 return preferred;
             }
         }
         return required;
+    }
+
+    /**
+     * Workers that fail quickly have the only free slots of a busy cluster. A task's last attempts therefore exclude the workers that have
+     * recently reported its error. An error on most workers is no evidence against any of them.
+     */
+    private Predicate<RemoteWorker> selectHealthyWorkers(TaskRun task) {
+        TaskRun.ReportedError error = task.findReportedError().orElse(null);
+        if (error == null || task.getState().getFailedAttempts().size() < MIN_FAILURE_COUNT_FOR_EXCLUSION) {
+            return _ -> true;
+        }
+        long startMillis = error.firstMillis() - context.getSettings().quarantineMillis();
+        Predicate<RemoteWorker> isHealthy = worker -> !worker.hasFailedSince(error.name(), startMillis);
+        long healthyCount = workers.getActive().stream().filter(isHealthy).count();
+        return 2 * healthyCount >= workers.getActive().size() ? isHealthy : _ -> true;
     }
 
     private void startAttempt(TaskRun task, RemoteWorker worker, SlotClass slotClass, boolean speculative) {

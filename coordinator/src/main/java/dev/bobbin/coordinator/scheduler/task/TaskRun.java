@@ -33,6 +33,9 @@ final class TaskRun {
         }
     }
 
+    /** The name of the last error that a worker reported for the task, and the time of the first one. */
+    record ReportedError(String name, long firstMillis) {}
+
     private final StageRun stage;
     private final int index;
     private final List<AttemptRun> attempts = new ArrayList<>(0);
@@ -49,6 +52,7 @@ final class TaskRun {
     private @Nullable SavedObject proposedOutput;
     private @Nullable OutageTimer inputOutageTimer;
     private @Nullable OutageTimer spaceOutageTimer;
+    private @Nullable ReportedError reportedError;
     private TaskQueue retryQueue = TaskQueue.REPEATED;
 
     /** Above 1 while all live attempts are stragglers. */
@@ -223,6 +227,14 @@ final class TaskRun {
     void recordWorkerFailure(RemoteWorker worker) {
         avoidWorker(worker);
         failedWorkerIds.add(worker.getId());
+    }
+
+    void recordReportedError(String errorName, long nowMillis) {
+        reportedError = new ReportedError(errorName, reportedError == null ? nowMillis : reportedError.firstMillis());
+    }
+
+    Optional<ReportedError> findReportedError() {
+        return Optional.ofNullable(reportedError);
     }
 
     List<String> removeFailedWorkerIds() {

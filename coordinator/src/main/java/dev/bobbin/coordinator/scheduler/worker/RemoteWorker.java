@@ -6,6 +6,8 @@ import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.term.StateMachine;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
 import dev.bobbin.worker.protocol.WorkerInfo;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A registered worker, for the duration of one connection. Only {@link WorkerPool} changes what it is sorted by. */
 public final class RemoteWorker {
@@ -24,6 +26,7 @@ public final class RemoteWorker {
     private final Peer<WorkerControlMessage> peer;
     private final Multiset<SlotClass> usedSlots = EnumMultiset.create(SlotClass.class);
     private int longRunningCount;
+    private final Map<String, Long> lastFailureMillisByErrorName = new HashMap<>();
     private int consecutiveBlockedCount;
     private Phase phase = Phase.RESPONSIVE;
     private boolean shuttingDown;
@@ -53,6 +56,15 @@ public final class RemoteWorker {
 
     public boolean hasSavedTask() {
         return savedTask;
+    }
+
+    public void recordFailure(String errorName, long nowMillis) {
+        lastFailureMillisByErrorName.put(errorName, nowMillis);
+    }
+
+    /** Returns whether an attempt of any query has failed here with {@code errorName} at or after {@code startMillis}. */
+    public boolean hasFailedSince(String errorName, long startMillis) {
+        return lastFailureMillisByErrorName.getOrDefault(errorName, Long.MIN_VALUE) >= startMillis;
     }
 
     public boolean isSuspected() {
