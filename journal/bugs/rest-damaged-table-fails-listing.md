@@ -9,7 +9,8 @@
   repeated with a timeout of 150 s, and that verdict is kept for an hour, or until a load succeeds within 3 s. Status 403 is the table's
   defect if its schema can still be listed. A server that hides the cause of its status 500 still looks like one whose storage is down.
 - **Failed attempts:** Reading only the error did not help, since it never arrived in time. Taking every slow table for damaged was
-  rejected: the guard would then delete the files of a registration during an outage.
+  rejected: the guard would then delete the files of a registration during an outage. Starting the long request after 10 s cut the wait only from
+  218 s to 200 s: the library repeats a load that gets status 500 at least once, and has no setting or hook against that.
 - **Cost:** With such a server, the first look at the damaged table in an hour takes about 3.5 minutes, also within a DROP, and each later
   one 3 s. The library repeats a request twice instead of five times; `outage-timeout` still applies.
-- **Test:** `RestInvalidMetadataTest`, and `RestDamagedFileTest` with the real backend. `RestKnownIssuesTest` shows the open case.
+- **Test:** `RestInvalidMetadataTest`, and `RestDamagedFileTest` with the real backend. `RestKnownIssuesTest` shows the open cases.

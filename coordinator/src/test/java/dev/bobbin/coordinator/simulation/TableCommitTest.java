@@ -8,6 +8,8 @@ import dev.bobbin.coordinator.state.Change;
 import dev.bobbin.coordinator.state.Change.Phase;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.id.AttemptId;
+import dev.bobbin.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,6 +169,19 @@ class TableCommitTest {
         runUntilPhase(client, Phase.CLEANED_UP);
 
         assertThat(cluster.catalog.countFiles(client.queryId)).isEqualTo(TASK_COUNT);
+    }
+
+    /** The same call of the catalog deletes a dropped table's files. */
+    @Test
+    @ExpectedFailure("long-outage-ends-clean-up")
+    void cleanUpOutlastsACatalogOutageOfOverAnHour() {
+        SimulatedClient client = submitUntil(Phase.ENDED);
+        cluster.catalog.outageEndMillis = Long.MAX_VALUE;
+
+        cluster.events.runFor(Duration.ofMinutes(75).toMillis());
+
+        assertThat(cluster.checker.state.findQuery(client.queryId).filter(Query::needsCleanUp))
+                .isPresent();
     }
 
     private static SimulatedCluster startCluster() {

@@ -17,6 +17,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.eclipse.jetty.http.HttpStatus;
@@ -108,6 +110,21 @@ class RestKnownIssuesTest extends CatalogFixture {
 
         assertThat(Failure.from(catchThrowable(() -> second.getTable("t"))).retryable())
                 .isFalse();
+    }
+
+    /** The server withholds its verdict on {@code t}, as does one that tries to parse the file for minutes. */
+    @Test
+    @ExpectedFailure("rest-damaged-table-fails-listing")
+    void aDeletionDoesNotWaitForTheVerdictOnAnotherTable() {
+        first.execute(first.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        CompletableFuture<Integer> status = new CompletableFuture<>();
+        server.interceptReads(path -> path.endsWith("/tables/t")
+                ? status.completeOnTimeout(0, 3, TimeUnit.SECONDS).join()
+                : 0);
+
+        first.execute(first.prepareDrop("u"));
+
+        assertThat(status).isNotDone();
     }
 
     @Test
