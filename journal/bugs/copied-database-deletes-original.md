@@ -13,16 +13,19 @@
   | Copy | The catalog that it equals |
   |---|---|
   | A physical clone with the same `location` | The original after a failover to a replica |
+  | A physical clone with tables of the original below its other `location` | A second cluster of the original that created those tables |
   | A restore at the same address or SQLite path on another machine | The original after a restore in place |
   | A dump of an original that this release has not written to | That original at its upgrade: 0.2.0 records no origin anywhere |
 
   Later writes of the original do not help, since a failover or a restore also leaves files of commits that the database lacks. An idle
   original writes nothing.
 - **Failed attempts:** The rows of a backup first fitted any database, so a test of a restore deleted the original's files. Comparing only
-  the database's ID was rejected, since `pg_upgrade` and a restore in place would stop all deletions. Comparing only the address would stop
-  them after each failover, and in a second cluster that spells the address differently.
+  the database's ID was built: it passed `aRestoreAtTheSameAddressKeepsTheOriginalsFiles`, but the original kept a dropped table's files after
+  an upgrade of its server, which failed `onlyTheOriginalOfACopiedDatabaseDeletesFiles`. A host name or machine ID would also change when the
+  original's machine or container is replaced. Comparing only the address would stop all deletions after each failover, and in a second
+  cluster that spells the address differently.
 - **Cost:** One more table, which 0.2.0 ignores and a user without the right to create it goes without, and one hidden file in an upgraded
   warehouse. After a real move of the database, or a restore at another address, files stay until the operator deletes the row. The same
   holds for an original whose copy was upgraded first with its `location`.
 - **Test:** `CopiedDatabaseTest`, with two expected failures; `CatalogBackupTest.aRestoreDeletesFilesOnlyInTheOriginalsDatabase`;
-  `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles`.
+  `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles`; `aRestoreAtTheSameAddressKeepsTheOriginalsFiles` is expected to fail.

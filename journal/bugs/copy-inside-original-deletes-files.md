@@ -6,7 +6,7 @@
 - **Fix:** A directory below the original's location, also through a link, is never the copy's. A copy without a `location` now keeps the
   files too, where its clean-up failed with `NOT_SUPPORTED`.
 - **Failed attempts:** None.
-- **Cost:** A copy inside the original's location also keeps the files of its own tables. Only the original's `location` is recorded, so
-  a copy whose location is another directory with tables of the original still deletes those.
+- **Cost:** A copy inside the original's location also keeps the files of its own tables.
+- **Sequel:** [copy-deletes-tables-of-original](copy-deletes-tables-of-original.md).
 - **Test:** `CopiedDatabaseTest.aCopyKeepsTheOriginalsFiles`, `aCopyWhoseLocationIsALinkIntoTheOriginalsKeepsTheFiles`,
   `aCopyWithoutALocationKeepsTheOriginalsFiles`.

@@ -15,6 +15,7 @@ import dev.bobbin.coordinator.CoordinatorConfig;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
@@ -166,6 +167,29 @@ class CatalogFaultsIT {
         }
     }
 
+    /** The renames give the copy the original's address, as {@code localhost} does on another machine. */
+    @Test
+    @ExpectedFailure("copied-database-deletes-original")
+    void aRestoreAtTheSameAddressKeepsTheOriginalsFiles(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement();
+                LocalQueryRunner original = createRunner(database, "production", directory);
+                LocalQueryRunner copy = createRunner(database, "production", directory)) {
+            Session session = Session.of("test", "lake", "s", 0);
+            statement.execute("CREATE SCHEMA production; CREATE SCHEMA staging");
+            original.execute("CREATE SCHEMA s", session);
+            original.execute("CREATE TABLE t AS SELECT 1 x", session);
+            copyTables(statement, true);
+            statement.execute("ALTER SCHEMA production RENAME TO original; ALTER SCHEMA staging RENAME TO production");
+
+            copy.execute("DROP TABLE t", session);
+
+            assertThat(directory).isDirectoryRecursivelyContaining("glob:**.parquet");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aCopyWithRightsOnlyToTheSecondReleasesTablesKeepsTheFiles(
@@ -203,7 +227,12 @@ class CatalogFaultsIT {
     void clustersThatCreateACatalogConcurrentlyStoreViews(@TempDir Path directory, @TempDir Path databaseDirectory)
             throws Exception {
         try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
                 ExecutorService executor = Executors.newCachedThreadPool()) {
+            // A creator that needs a second statement for the table fails before it, as if it were killed.
+            connection.createStatement().execute("""
+                CREATE FUNCTION fail() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN RAISE query_canceled; END';
+                CREATE EVENT TRIGGER fault ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION fail()""");
             CyclicBarrier start = new CyclicBarrier(8);
             Callable<Boolean> connectStore = () -> {
                 start.await();

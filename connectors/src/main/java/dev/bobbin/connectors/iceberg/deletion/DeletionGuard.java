@@ -68,7 +68,7 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         if (table == null || !IcebergLocations.allowsDeletion(table)) {
             return;
         }
-        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(table))) {
+        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(table), table.properties())) {
             LOG.warn("Keeping the files in {}, because {}", table.location(), COPY_REASON);
             return;
         }
@@ -113,6 +113,10 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         levels.add(selectUnreferenced(listing, versions, isExclusive));
         levels.add(Maps.filterValues(uuids, uuid -> uuid.equals(table.uuid())).keySet());
         levels.add(Set.of(metadataLocation));
+        if (includesFileOfOriginal(levels.stream().flatMap(Set::stream), table)) {
+            LOG.warn("Keeping the files of the relocated table in {}, because {}", table.location(), COPY_REASON);
+            return;
+        }
         deleteUnusedLevels(levels, others, metadataLocation);
         if (isExclusive && listIfPermitted(requireNonNull(ownedDirectory)).isEmpty()) {
             storage.deleteEmptyDirectories(ownedDirectory);
@@ -121,14 +125,14 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
 
     /** Deletes the versions of a dropped view, the one at {@code metadataLocation} last. */
     public void purgeView(String metadataLocation, @Nullable String ownedDirectory) {
-        String uuid = MetadataFiles.readIfValid(
+        ViewMetadata view = MetadataFiles.readIfValid(
                         () -> ViewMetadataParser.read(new StorageFileIo(storage), metadataLocation))
-                .map(ViewMetadata::uuid)
                 .orElse(null);
         String directory = IcebergLocations.getParent(metadataLocation);
-        if (uuid == null || metastore.sharesFilesWithOriginal(List.of(directory))) {
+        if (view == null || metastore.sharesFilesWithOriginal(List.of(directory), view.properties())) {
             return;
         }
+        String uuid = view.uuid();
         List<RelationSummary> relations = Stream.concat(
                         listOwnRelations().stream(), listPeerRelations(metadataLocation).stream())
                 .map(ListedRelation::summary)
@@ -174,10 +178,13 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         if (!IcebergLocations.allowsDeletion(current.metadata())) {
             return describeKeptFiles(expired, "the table's property gc.enabled is false");
         }
-        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(start))) {
+        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(start), start.properties())) {
             return describeKeptFiles(expired, COPY_REASON);
         }
         Set<String> imported = new ImportedFiles(start, io).selectImported(expired);
+        if (includesFileOfOriginal(expired.stream().filter(location -> !imported.contains(location)), start)) {
+            return describeKeptFiles(expired, COPY_REASON);
+        }
         Set<String> used;
         try {
             used = findOtherRelations(current, Map.of()).selectUsed(Sets.difference(Set.copyOf(expired), imported));
@@ -203,7 +210,7 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
         if (candidates.isEmpty() || !IcebergLocations.allowsDeletion(metadata)) {
             return List.of();
         }
-        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(metadata))) {
+        if (metastore.sharesFilesWithOriginal(IcebergLocations.getFileDirectories(metadata), metadata.properties())) {
             return describeKeptFiles(candidates, COPY_REASON);
         }
         MetadataDirectory directory = MetadataDirectory.list(storage, IcebergLocations.getMetadataDirectory(metadata));
@@ -251,6 +258,12 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
                     .filter(location -> !live.contains(IcebergLocations.normalize(location)))
                     .toList());
         }
+    }
+
+    /** A table also has files in its earlier directories, which may be outside a copy's location. */
+    private boolean includesFileOfOriginal(Stream<String> locations, TableMetadata table) {
+        return metastore.sharesFilesWithOriginal(
+                locations.map(IcebergLocations::getParent).collect(Collectors.toSet()), table.properties());
     }
 
     private void deleteFiles(Collection<String> locations) {

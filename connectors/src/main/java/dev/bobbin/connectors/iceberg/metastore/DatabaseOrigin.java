@@ -32,8 +32,11 @@ record DatabaseOrigin(String databaseId, String address, String location) {
      * failover only its address. A clone on another machine can keep both, so another location always means a copy.
      */
     boolean matches(DatabaseOrigin current) {
-        return isSame(location, current.location)
-                && (isSame(databaseId, current.databaseId) || isSame(address, current.address));
+        return isSame(location, current.location) && hasSameDatabase(current);
+    }
+
+    boolean hasSameDatabase(DatabaseOrigin current) {
+        return isSame(databaseId, current.databaseId) || isSame(address, current.address);
     }
 
     private static boolean isSame(String first, String second) {

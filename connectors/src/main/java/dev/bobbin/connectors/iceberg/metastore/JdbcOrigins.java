@@ -1,6 +1,12 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.OriginalStore;
 import dev.bobbin.core.error.BobbinException;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -39,9 +45,9 @@ final class JdbcOrigins {
             return;
         }
         try {
-            if (callIfPermitted(this::storeOrigin).isEmpty()) {
+            if (callIfPermitted(() -> storeOrigin(List.of())).isEmpty()) {
                 if (!isWriteDenied && isOriginUnknown()) {
-                    var _ = markers.findOrMarkOriginal(readCurrentOrigin());
+                    var _ = markers.findOrMarkOriginal(readCurrentOrigin(), List.of());
                 }
                 isWriteDenied = true;
             }
@@ -74,20 +80,31 @@ final class JdbcOrigins {
                 .orElseGet(this::readCurrentOrigin);
     }
 
-    /** Returns the location of the catalog of which this one may be a copy. With an unreadable row, that may be its own. */
-    Optional<String> findOriginalLocation() {
-        if (isOriginUnknown() && callIfPermitted(this::storeOrigin).isEmpty()) {
+    /** Returns the catalog of which this one may be a copy. With an unreadable row, that may have the same location. */
+    Optional<OriginalStore> findOriginal(Collection<String> directories) {
+        if (isOriginUnknown() && callIfPermitted(() -> storeOrigin(directories)).isEmpty()) {
             // The markers in another root are found only through a table there, which may be the dropped one.
-            return findForeignLocation(markers.findOrMarkOriginal(readCurrentOrigin()))
-                    .or(() -> Optional.of(""));
+            return describeIfForeign(markers.findOrMarkOriginal(readCurrentOrigin(), directories))
+                    .or(() -> Optional.of(new OriginalStore("", null)));
         }
-        return callIfPermitted(() -> findStoredOrigin().flatMap(this::findForeignLocation))
-                .orElse(Optional.of(location));
+        return callIfPermitted(() -> findStoredOrigin().flatMap(this::describeIfForeign))
+                .orElse(Optional.of(new OriginalStore(location, null)));
     }
 
-    /** Returns the location of {@code origin}, unless that is this catalog. */
-    private Optional<String> findForeignLocation(DatabaseOrigin origin) {
-        return origin.matches(readCurrentOrigin()) ? Optional.empty() : Optional.of(origin.location());
+    /** Returns empty if {@code origin} is this catalog. */
+    private Optional<OriginalStore> describeIfForeign(DatabaseOrigin origin) {
+        DatabaseOrigin current = readCurrentOrigin();
+        return origin.matches(current)
+                ? Optional.empty()
+                : Optional.of(new OriginalStore(
+                        origin.location(), origin.hasSameDatabase(current) ? null : computeCopyId(origin, current)));
+    }
+
+    /** It depends on both databases, since a copy can become the original, and the database of that original its copy. */
+    private static String computeCopyId(DatabaseOrigin original, DatabaseOrigin copy) {
+        return Hashing.farmHashFingerprint64()
+                .hashString(original.databaseId() + "\n" + copy.databaseId(), UTF_8)
+                .toString();
     }
 
     private boolean isOriginUnknown() {
@@ -127,14 +144,14 @@ final class JdbcOrigins {
     }
 
     /** Returns whether the row has changed. A copy keeps the original's row until an operator deletes it. */
-    private boolean storeOrigin() {
+    private boolean storeOrigin(Collection<String> directories) {
         if (!database.hasColumn(DatabaseOrigin.TABLE, "location")) {
             createTable();
         }
         DatabaseOrigin current = readCurrentOrigin();
         DatabaseOrigin stored = findStoredOrigin().orElse(null);
         if (DatabaseOrigin.UNKNOWN.equals(stored)) {
-            return writeRow(markers.findOrMarkOriginal(current));
+            return writeRow(markers.findOrMarkOriginal(current, directories));
         }
         boolean isOutdated = stored == null || (!stored.equals(current) && stored.matches(current));
         return isOutdated && writeRow(current);

@@ -12,6 +12,7 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import dev.bobbin.connectors.storage.FileStorage;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -149,8 +150,9 @@ public final class JdbcPointerStore implements PointerStore {
     }
 
     @Override
-    public Optional<String> findOriginalLocation() {
-        return origins.findOriginalLocation();
+    public Optional<OriginalStore> findOriginal(Collection<String> directories) {
+        createLedger();
+        return origins.findOriginal(directories);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.metastore;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -48,8 +49,12 @@ public interface Metastore {
         return Optional.empty();
     }
 
-    /** Returns whether the catalog is a copy of another one, which may still use the files in {@code directories}. */
-    default boolean sharesFilesWithOriginal(Collection<String> directories) {
+    /**
+     * Returns whether the catalog is a copy of another one, which may still use the files in {@code directories}.
+     *
+     * @param properties those of the table or view that has the directories
+     */
+    default boolean sharesFilesWithOriginal(Collection<String> directories, Map<String, String> properties) {
         return false;
     }
 

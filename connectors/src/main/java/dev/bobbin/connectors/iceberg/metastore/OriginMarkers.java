@@ -12,10 +12,13 @@ import dev.bobbin.connectors.storage.StorageErrors;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -27,8 +30,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Files in a warehouse that name the first database in which a catalog of an earlier release was upgraded. A dump from before the
- * upgrade has no {@link DatabaseOrigin}, but it shares the ledger key in a marker's name with that database, or has a table in that
- * warehouse and outside its own.
+ * upgrade has no {@link DatabaseOrigin}, but it shares a table or the ledger key in a marker's name with that database, or has a table in
+ * that warehouse and outside its own.
  */
 record OriginMarkers(JdbcDatabase database, String catalog, FileStorage storage) {
     static final String DIRECTORY_NAME = ".bobbin-origins";
@@ -40,8 +43,15 @@ record OriginMarkers(JdbcDatabase database, String catalog, FileStorage storage)
     /** Replaces the key in the name of a marker if the ledger is empty. */
     private static final String MISSING_KEY = "none";
 
-    /** Returns the origin in a marker of another database. If there is none, it marks and returns {@code current}. */
-    DatabaseOrigin findOrMarkOriginal(DatabaseOrigin current) {
+    /** @param metadataDirectories those of the catalog's tables and views at its upgrade */
+    record Marker(DatabaseOrigin origin, List<String> metadataDirectories) {}
+
+    /**
+     * Returns the origin in a marker of another database. If there is none, it marks and returns {@code current}.
+     *
+     * @param droppedDirectories those of a table or view that the database may no longer list
+     */
+    DatabaseOrigin findOrMarkOriginal(DatabaseOrigin current, Collection<String> droppedDirectories) {
         List<List<String>> oldestKey =
                 database.queryRows("SELECT idempotency_key FROM bobbin_commits ORDER BY committed_at LIMIT 1");
         List<String> metadataLocations =
@@ -58,17 +68,25 @@ record OriginMarkers(JdbcDatabase database, String catalog, FileStorage storage)
                 .filter(root -> !root.isEmpty())
                 .distinct()
                 .toList();
-        List<DatabaseOrigin> origins =
-                ParallelLoader.loadAll(roots, root -> Map.entry(root, listMarkers(root, current))).stream()
-                        .flatMap(listing -> listing.getValue().stream()
-                                .filter(location ->
-                                        externalRoots.contains(listing.getKey()) || hasKeyInLedger(location)))
-                        .flatMap(location -> callUnlessRefused(() -> readMarker(location)).stream())
-                        .toList();
+        Set<String> directories = Stream.concat(
+                        metadataLocations.stream().map(IcebergLocations::getParent), droppedDirectories.stream())
+                .filter(directory -> !directory.isEmpty())
+                .map(IcebergLocations::normalize)
+                .collect(Collectors.toCollection(TreeSet::new));
+        List<DatabaseOrigin> origins = new ArrayList<>();
+        for (var listing : ParallelLoader.loadAll(roots, root -> Map.entry(root, listMarkers(root, current)))) {
+            for (String location : listing.getValue()) {
+                callUnlessRefused(() -> readMarker(location))
+                        .filter(marker -> externalRoots.contains(listing.getKey())
+                                || marker.metadataDirectories().stream().anyMatch(directories::contains)
+                                || hasKeyInLedger(location))
+                        .ifPresent(marker -> origins.add(marker.origin()));
+            }
+        }
         if (origins.isEmpty() && !current.location().isEmpty()) {
             String key =
                     oldestKey.isEmpty() ? MISSING_KEY : oldestKey.getFirst().getFirst();
-            var _ = callUnlessRefused(() -> writeMarker(key, current));
+            var _ = callUnlessRefused(() -> writeMarker(key, new Marker(current, List.copyOf(directories))));
         }
         return origins.isEmpty() || origins.stream().anyMatch(origin -> origin.matches(current))
                 ? current
@@ -112,19 +130,19 @@ record OriginMarkers(JdbcDatabase database, String catalog, FileStorage storage)
                         .isEmpty();
     }
 
-    private DatabaseOrigin readMarker(String location) {
+    private Marker readMarker(String location) {
         try (InputStream input =
                 new StorageFileIo(storage).newInputFile(location).newStream()) {
-            return LedgerFormat.decode(new String(input.readAllBytes(), UTF_8), DatabaseOrigin.class, location);
+            return LedgerFormat.decode(new String(input.readAllBytes(), UTF_8), Marker.class, location);
         } catch (IOException e) {
             throw FileStorage.createError("read", location, e);
         }
     }
 
     /** Returns the marker's location. */
-    private String writeMarker(String key, DatabaseOrigin origin) {
-        String location = getDirectory(origin.location()) + "/" + key + "." + UUID.randomUUID();
-        byte[] bytes = LedgerFormat.encode(origin).getBytes(UTF_8);
+    private String writeMarker(String key, Marker marker) {
+        String location = getDirectory(marker.origin().location()) + "/" + key + "." + UUID.randomUUID();
+        byte[] bytes = LedgerFormat.encode(marker).getBytes(UTF_8);
         try (OutputFile file = storage.createFile(location)) {
             file.write(bytes, 0, bytes.length);
             file.finish();

@@ -11,6 +11,7 @@ import com.google.common.primitives.Ints;
 import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.OriginalStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import dev.bobbin.connectors.storage.ParallelLoader;
@@ -37,9 +38,15 @@ import org.apache.iceberg.jdbc.UncheckedSQLException;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A metastore whose client writes the metadata files, and then swaps a pointer to them. */
 public final class PointerMetastore implements Metastore {
+    private static final Logger LOG = LoggerFactory.getLogger(PointerMetastore.class);
+
+    /** Names the copy of a database that created a table or view. The original can have others below that copy's location. */
+    private static final String COPY_PROPERTY = "bobbin.created-in-copy";
 
     /** The length of a UUID's last group. */
     private static final int WRITER_TAG_LENGTH = 12;
@@ -150,11 +157,25 @@ public final class PointerMetastore implements Metastore {
     }
 
     @Override
-    public boolean sharesFilesWithOriginal(Collection<String> directories) {
-        return store.findOriginalLocation()
-                .filter(original ->
-                        !directories.stream().allMatch(directory -> warehouse.isOwnDirectory(directory, original)))
+    public boolean sharesFilesWithOriginal(Collection<String> directories, Map<String, String> properties) {
+        return store.findOriginal(directories)
+                .filter(original -> (original.copyId() != null
+                                && !original.copyId().equals(properties.get(COPY_PROPERTY)))
+                        || !directories.stream()
+                                .allMatch(directory -> warehouse.isOwnDirectory(directory, original.location())))
                 .isPresent();
+    }
+
+    /** Returns the properties that mark a new table or view of a copy. Without them its files stay, so a failure is harmless. */
+    private Optional<Map<String, String>> findCopyProperties() {
+        try {
+            return store.findOriginal(List.of())
+                    .map(OriginalStore::copyId)
+                    .map(copyId -> Map.of(COPY_PROPERTY, copyId));
+        } catch (BobbinException e) {
+            LOG.warn("Cannot tell whether the catalog's database is a copy: {}", e.getMessage());
+            return Optional.empty();
+        }
     }
 
     @Override
@@ -283,7 +304,14 @@ public final class PointerMetastore implements Metastore {
     private SwapPointer writeTable(Update.PutTable put, FileIO newFiles) {
         Pointer base = put.base() == null ? null : toPointer(put.name(), put.base());
         String location = IcebergLocations.getMetadataDirectory(put.updated()) + "/" + createFileName(base);
-        TableMetadataParser.write(put.updated(), newFiles.newOutputFile(location));
+        TableMetadata table = base != null
+                ? put.updated()
+                : findCopyProperties()
+                        .map(properties -> TableMetadata.buildFrom(put.updated())
+                                .setProperties(properties)
+                                .build())
+                        .orElse(put.updated());
+        TableMetadataParser.write(table, newFiles.newOutputFile(location));
         return new SwapPointer(base, new Pointer(put.name(), Kind.TABLE, location));
     }
 
@@ -294,7 +322,14 @@ public final class PointerMetastore implements Metastore {
                         put.base(),
                         () -> chooseLocation(key, put.name(), put.view().schema()));
         String location = view.location() + "/metadata/" + createFileName(base);
-        ViewMetadataParser.write(view, newFiles.newOutputFile(location));
+        ViewMetadata marked = base != null
+                ? view
+                : findCopyProperties()
+                        .map(properties -> ViewMetadata.buildFrom(view)
+                                .setProperties(properties)
+                                .build())
+                        .orElse(view);
+        ViewMetadataParser.write(marked, newFiles.newOutputFile(location));
         return new SwapPointer(base, new Pointer(put.name(), Kind.VIEW, location));
     }
 

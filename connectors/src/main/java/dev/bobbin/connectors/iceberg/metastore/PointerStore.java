@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.metastore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -38,14 +39,24 @@ public interface PointerStore {
      */
     record Checkpoint(List<Pointer> pointers, Consumer<Path> writer) {}
 
+    /**
+     * @param location the original's configured location; empty if it had none
+     * @param copyId identifies the copy; null if its database may be the original's
+     */
+    record OriginalStore(String location, @Nullable String copyId) {}
+
     Checkpoint createCheckpoint();
 
     default boolean supportsViews() {
         return true;
     }
 
-    /** If the store is a copy of another one, returns that one's configured location, which is empty if it had none. */
-    default Optional<String> findOriginalLocation() {
+    /**
+     * Returns the store of which this one may be a copy.
+     *
+     * @param directories those of a table or view that the store may no longer list
+     */
+    default Optional<OriginalStore> findOriginal(Collection<String> directories) {
         return Optional.empty();
     }
 

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.connectors.View;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.write.SaveMode;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,12 +66,65 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
-    @ExpectedFailure("copy-inside-original-deletes-files")
     void aCopyKeepsTheOriginalsTableInItsOwnLocation() throws Exception {
-        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
-        connect(root.resolve("catalog.db"), "empty").createSchema("recorded");
+        assertDropKeepsFiles(connectToCopyAboveTheTables());
+    }
 
-        assertDropKeepsFiles(connectToCopy("warehouse"));
+    @Test
+    void aCopyKeepsTheOriginalsFilesInItsOwnLocationAfterAReplacement() throws Exception {
+        first.execute(prepareView("v", "TABLE t", SaveMode.FAIL));
+        Lakehouse copy = connectToCopyAboveTheTables();
+
+        copy.execute(copy.prepareCreate("t", DEFINITION, SaveMode.REPLACE, createRows(0, 1)));
+        assertExpiryReportsACopy(copy);
+        copy.execute(copy.prepareDrop("t"));
+        replaceAndDropView(copy);
+
+        assertRows("t", 0, 4);
+        assertThat(second.catalog().findView("s", "v")).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copy.db", "catalog.db"})
+    void aCopyOrCloneKeepsTheOriginalsFilesOfARelocatedTable(String fileName) throws IOException {
+        Files.copy(root.resolve("catalog.db"), root.resolve("copy.db"));
+        Lakehouse copy = connect(root.resolve(fileName), "other");
+        try (JdbcCatalog other = openAsOtherEngine("lake", root.resolve(fileName))) {
+            other.loadTable(TableIdentifier.of("s", "t"))
+                    .updateLocation()
+                    .setLocation(root.resolve("other/s/t").toString())
+                    .commit();
+        }
+
+        copy.execute(copy.prepareDelete("t", Expression.TRUE));
+        assertExpiryReportsACopy(copy);
+        assertDropKeepsFiles(copy);
+    }
+
+    @Test
+    void aCopyOfACopyKeepsThatOnesFiles() throws IOException {
+        Lakehouse copy = connectToCopy("other");
+        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        Lakehouse secondCopy = connect(Files.copy(root.resolve("copy.db"), root.resolve("second.db")), "other");
+
+        secondCopy.execute(secondCopy.prepareDrop("u"));
+
+        assertThat(Lakehouse.listFiles(root.resolve("other"), ".parquet")).hasSize(1);
+    }
+
+    @Test
+    void aDumpErasesTheTablesAndViewsThatItHasCreated() throws Exception {
+        var _ = upgradeAfterDump();
+        Lakehouse copy = connect(root.resolve("copy.db"), "other");
+        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 2)));
+        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.REPLACE, createRows(0, 1)));
+
+        copy.execute(Write.of(copy.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "u", Long.MAX_VALUE, 1)));
+        assertThat(Lakehouse.listFiles(root.resolve("other"), ".parquet")).hasSize(1);
+
+        copy.execute(copy.prepareDrop("u"));
+        replaceAndDropView(copy);
+        assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
     }
 
     @Test
@@ -193,7 +248,6 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
-    @ExpectedFailure("old-dump-misses-origin-marker")
     void aDumpWithTheSameLocationKeepsTheFilesWithoutASharedLedgerRow() throws Exception {
         var _ = upgradeAfterDump();
         executeUpdate("copy.db", "DELETE FROM bobbin_commits");
@@ -209,6 +263,18 @@ class CopiedDatabaseTest extends CatalogFixture {
         connect(root.resolve("catalog.db"), "empty").createSchema("upgraded");
 
         assertDropKeepsFiles(copy);
+    }
+
+    /** This is the previous test with the two databases exchanged. */
+    @Test
+    void anOriginalWithNoTableInItsLocationDeletesFilesAfterTheUpgradeOfItsDump() throws Exception {
+        executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
+        connectToCopy("empty").createSchema("upgraded");
+        Lakehouse original = connect(root.resolve("catalog.db"), "other");
+
+        original.execute(original.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
     @Test
@@ -235,6 +301,22 @@ class CopiedDatabaseTest extends CatalogFixture {
         executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
         original.execute(original.prepareDrop("t"));
         assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+    }
+
+    private static void replaceAndDropView(Lakehouse lake) {
+        for (String sql : List.of("SELECT 1", "SELECT 2")) {
+            View view = new View(sql, COLUMNS, null, null, null, null, Map.of());
+            lake.execute(
+                    Write.of(lake.catalog().beginCreateView(Lakehouse.createKey(), "s", "v", view, SaveMode.REPLACE)));
+        }
+        lake.execute(Write.of(lake.catalog().beginDropView(Lakehouse.createKey(), "s", "v")));
+    }
+
+    /** The original gets another location, and the copy the one that holds the tables. */
+    private Lakehouse connectToCopyAboveTheTables() throws IOException, SQLException {
+        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
+        connect(root.resolve("catalog.db"), "empty").createSchema("recorded");
+        return connectToCopy("warehouse");
     }
 
     private static void assertExpiryReportsACopy(Lakehouse copy) {
