@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.commit;
 
 import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
@@ -193,6 +194,18 @@ class PeerCatalogTest extends CatalogFixture {
 
         var _ = expireAllRows();
 
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("unrelated-catalog-outage-keeps-erased-rows")
+    void dropDeletesItsFilesWhileAnUnrelatedPeerIsUnavailable() throws IOException {
+        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/empty.db"));
+        Write drop = original.prepareDrop("t");
+        var _ = original.commit(drop, LEADER);
+
+        assertThatCode(() -> original.catalog().cleanUp(drop.handle(), List.of(), true))
+                .doesNotThrowAnyException();
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
