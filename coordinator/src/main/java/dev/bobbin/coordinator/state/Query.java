@@ -58,6 +58,7 @@ public final class Query {
             long stepsSinceCreationMillis,
             long stepsSinceAdmissionMillis,
             long clientIdleMillis,
+            boolean resultEvictable,
             @Nullable PlanAccepted acceptedPlan,
             @Nullable Admission admission,
             Step step,
@@ -80,6 +81,7 @@ public final class Query {
     private long stepsSinceCreationMillis;
     private long stepsSinceAdmissionMillis;
     private long clientIdleMillis;
+    private boolean resultEvictable;
     private @Nullable PlanAccepted acceptedPlan;
     private @Nullable Admission admission;
     private Step step;
@@ -99,6 +101,7 @@ public final class Query {
                 0,
                 0,
                 0,
+                false,
                 null,
                 null,
                 NO_STEP,
@@ -119,6 +122,7 @@ public final class Query {
         stepsSinceCreationMillis = snapshot.stepsSinceCreationMillis();
         stepsSinceAdmissionMillis = snapshot.stepsSinceAdmissionMillis();
         clientIdleMillis = snapshot.clientIdleMillis();
+        resultEvictable = snapshot.resultEvictable();
         acceptedPlan = snapshot.acceptedPlan();
         admission = snapshot.admission();
         step = snapshot.step();
@@ -385,6 +389,15 @@ public final class Query {
         }
     }
 
+    public boolean isResultEvictable() {
+        return resultEvictable;
+    }
+
+    void markResultEvictable(EntryEffects effects) {
+        resultEvictable = true;
+        effects.queries().add(this);
+    }
+
     void releaseConsumedStage(int stageId, EntryEffects effects) {
         if (stages.get(stageId).isConsumed()) {
             stages.get(stageId).release(effects);
@@ -623,6 +636,7 @@ public final class Query {
                 stepsSinceCreationMillis,
                 stepsSinceAdmissionMillis,
                 clientIdleMillis,
+                resultEvictable,
                 acceptedPlan,
                 admission,
                 step,

@@ -7,6 +7,7 @@ import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,6 +49,99 @@ class ResultRetentionTest {
 
         cluster.events.runFor(300_000);
         assertThat(createResult(cluster, "first", 80, true).failure).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({", false", "maxSpoolSize, false", "maxSpoolSizePerUser, true"})
+    void idleResultKeepsItsPagesAtAQuotaWhileTheSpoolHasRoom(String groupProperty, boolean reserving)
+            throws IOException {
+        if (groupProperty == null) {
+            options.properties.put("query.max-result-fraction", "0.2");
+        } else {
+            options.setResourceGroups(directory, "[{'name': 'default', '%s': '60MB'}]".formatted(groupProperty));
+        }
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient first = createResult(cluster, "user", 50, false);
+        cluster.events.runFor(121_000);
+
+        SimulatedClient second = reserving
+                ? cluster.submit(
+                        QuerySpec.of(StageSpec.of(0, 25, List.of(), 10).withOutputBytes(MEGABYTE)),
+                        Session.of("user", null, null, 0))
+                : createResult(cluster, "user", 50, false);
+        cluster.runUntilDone(second);
+        cluster.events.runFor(12 * 60_000);
+
+        assertThat(second.failure).isNull();
+        assertThat(findPageErrorName(cluster, first)).isEmpty();
+        cluster.events.runFor(16 * 60_000);
+        assertThat(cluster.spoolNodes).allMatch(node -> node.usedBytes == 0);
+    }
+
+    @Test
+    void userWhoReadsResultsOfSeveralTimesTheSpoolNeverWaits() {
+        options.properties.remove("query.max-result-fraction");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        for (int index = 0; index < 8; index++) {
+            SimulatedClient client = cluster.submit(
+                    QuerySpec.of(StageSpec.of(0, 50, List.of(), 500).withOutputBytes(MEGABYTE)));
+            assertThat(cluster.runUntilDone(client)).isLessThan(10_000);
+            assertThat(client.failure).isNull();
+            cluster.events.runFor(121_000);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void resultsBeyondTheQuotaTakeNoSpaceFromAnotherUser(boolean failover, boolean reserving) {
+        options.properties.put("query.max-result-fraction", "0.2");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        createRequestedResultsBeyondTheQuota(cluster);
+        if (failover) {
+            cluster.coordinators.forEach(coordinator -> coordinator.crash(true));
+            cluster.coordinators.forEach(SimulatedProcess::start);
+        }
+
+        SimulatedClient shuffle = runLargeShuffle(cluster, reserving);
+
+        assertThat(shuffle.failure).isNull();
+    }
+
+    @Test
+    @ExpectedFailure("quota-frees-pages-early")
+    void requestProtectsAResultBeyondTheQuotaInAShortage() {
+        options.properties.put("query.max-result-fraction", "0.2");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        createRequestedResultsBeyondTheQuota(cluster);
+
+        runLargeShuffle(cluster, true);
+
+        assertThat(findPageErrorName(cluster, cluster.clients.getFirst())).isEmpty();
+    }
+
+    /** Each of three results takes most of a quota of 60 MB, and has just had a request. */
+    private static void createRequestedResultsBeyondTheQuota(SimulatedCluster cluster) {
+        for (int index = 0; index < 3; index++) {
+            cluster.events.runFor(121_000);
+            createResult(cluster, "user", 50, false);
+        }
+        cluster.clients.forEach(client -> findPageErrorName(cluster, client));
+    }
+
+    /** Runs another user's query whose stage output takes 200 MB with both replicas. */
+    private static SimulatedClient runLargeShuffle(SimulatedCluster cluster, boolean reserving) {
+        SimulatedClient client = cluster.submit(
+                reserving
+                        ? QuerySpec.of(
+                                StageSpec.of(0, 100, List.of(), 10).withOutputBytes(MEGABYTE),
+                                StageSpec.of(1, 1, List.of(0), 10))
+                        : QuerySpec.of(
+                                StageSpec.of(0, 1, List.of(), 10),
+                                StageSpec.of(1, 100, List.of(0), 10).withOutputBytes(MEGABYTE),
+                                StageSpec.of(2, 1, List.of(1), 10)),
+                Session.of("other", null, null, 0));
+        cluster.runUntilDone(client);
+        return client;
     }
 
     /** A node reports what its file system can still hold, which other files, such as a worker's spill files, lower. */
