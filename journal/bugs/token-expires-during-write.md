@@ -7,4 +7,4 @@
 - **Failed attempts:** The manual first called the outcome unknown, which weakened a promise. Canceling the query at the first refused poll was rejected: it would end detached writes, which outlive their tokens, and comes too late for a commit with a permit.
 - **Cost:** The holder of both the URL and the old credentials sees a write's progress and row count. Removing a user no longer makes their running writes fail after five minutes, so kill those.
 - **Open:** A gateway that never saw a since revoked password or key, as after its restart, answers 401 while the write goes on. It cannot tell that request from a stranger's.
-- **Test:** `GatewaySecurityTest`, `UnattendedQueryIT.theLeaderReportsTheEffectOfAStatement`.
+- **Test:** `GatewaySecurityTest`, `UnattendedQueryIT.theLeaderReportsTheEffectOfAStatement`. The open case is an expected failure for a password and for a signing key.

@@ -371,11 +371,47 @@ class GatewaySecurityTest {
         assertThat(status).isEqualTo(200);
     }
 
+    @Test
+    void aRevokedSigningKeyFollowsItsWriteToTheOutcome() throws IOException, JOSEException {
+        RSAKey key = new RSAKeyGenerator(2048).generate();
+        RawClient client = anonymous.withHeader("Authorization", "Bearer " + sign(createClaims(), key));
+        JsonNode running = startWriteAndRevokeKey(client, key);
+        deployment.getQuery(running).finish(Optional.empty());
+
+        assertThat(client.finish(running).required("updateType").asString()).isEqualTo("INSERT");
+    }
+
+    @Test
+    @ExpectedFailure("token-expires-during-write")
+    void aRevokedSigningKeyFollowsItsWriteThroughANewGateway() throws IOException, JOSEException {
+        RSAKey key = new RSAKeyGenerator(2048).generate();
+        RawClient client = anonymous.withHeader("Authorization", "Bearer " + sign(createClaims(), key));
+        JsonNode running = startWriteAndRevokeKey(client, key);
+        int status = new RawClient(client.http(), deployment.startGateway("new").server(), client.headers())
+                .getStatus("GET", getNextPath(running));
+        deployment.stopGateway("new");
+
+        assertThat(status).isEqualTo(200);
+    }
+
+    private static JsonNode startWriteAndRevokeKey(RawClient client, RSAKey key) throws IOException {
+        return startWriteAndRevoke(
+                client, directory.resolve("keys.json"), new JWKSet(List.of(signingKey, key)).toString());
+    }
+
     private static JsonNode startWriteAndRevokePassword(String user) throws IOException {
         Path file = directory.resolve("passwords");
+        return startWriteAndRevoke(
+                anonymous.withPassword(user, "old"),
+                file,
+                Files.readString(file) + PasswordFile.createLine(user, "old"));
+    }
+
+    /** The credentials of {@code client} are valid while {@code file} has {@code temporaryContent}. */
+    private static JsonNode startWriteAndRevoke(RawClient client, Path file, String temporaryContent)
+            throws IOException {
         String original = Files.readString(file);
-        RawClient client = anonymous.withPassword(user, "old");
-        Files.writeString(file, original + PasswordFile.createLine(user, "old"));
+        Files.writeString(file, temporaryContent);
         Await.until(() -> client.getStatus("GET", "/api/v1/clusters") == 200);
         JsonNode running = client.poll(client.post("INSERT"));
         Files.writeString(file, original);
