@@ -24,8 +24,10 @@ public interface QueryService {
      *
      * @param session has the values of {@code now()} and the random seed, which the caller chooses
      * @param gatewayWaitMillis the time that the statement has waited in a gateway, or null if none submitted it
+     * @param cancellationKeys the query is canceled when {@link #addTombstones} logs one of them
      */
-    CompletableFuture<QueryStatus> register(String sql, Session session, @Nullable Long gatewayWaitMillis);
+    CompletableFuture<QueryStatus> register(
+            String sql, Session session, @Nullable Long gatewayWaitMillis, List<String> cancellationKeys);
 
     /** Returns the query's status without counting as a client request, so that the caller can check the slug first. */
     CompletableFuture<QueryStatus> getStatus(QueryId queryId);

@@ -96,7 +96,8 @@ final class StatementEndpoints {
                     session,
                     call.findHeader(ProtocolHeaders.GATEWAY_WAIT_MILLIS)
                             .map(Long::valueOf)
-                            .orElse(null)));
+                            .orElse(null),
+                    call.getHeaders().getCSV(ProtocolHeaders.CANCELLATION_KEYS, false)));
             return createResponse(call, status, status.state().name())
                     .continueAt(getPageUri(
                             call,

@@ -74,8 +74,9 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public CompletableFuture<QueryStatus> register(String sql, Session session, @Nullable Long gatewayWaitMillis) {
-        return callLeader(requests -> requests.register(sql, session, gatewayWaitMillis));
+    public CompletableFuture<QueryStatus> register(
+            String sql, Session session, @Nullable Long gatewayWaitMillis, List<String> cancellationKeys) {
+        return callLeader(requests -> requests.register(sql, session, gatewayWaitMillis, cancellationKeys));
     }
 
     @Override

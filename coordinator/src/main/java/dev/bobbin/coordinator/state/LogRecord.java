@@ -80,14 +80,18 @@ public sealed interface LogRecord {
     /** The leader has survived the trial of these suspects. */
     record TrialPassed(List<QueryId> queryIds) implements LogRecord {}
 
-    /** @param gatewayWaitMillis counts toward the query's age; null if no gateway submitted it, so that it needs no commit lease */
+    /**
+     * @param gatewayWaitMillis counts toward the query's age; null if no gateway submitted it, so that it needs no commit lease
+     * @param cancellationKeys the tombstones that cancel the query; empty unless it has waited in the gateways' queue
+     */
     record QueryRegistered(
             QueryId queryId,
             byte[] slugKey,
             String sql,
             Session session,
             String resourceGroup,
-            @Nullable Long gatewayWaitMillis)
+            @Nullable Long gatewayWaitMillis,
+            List<String> cancellationKeys)
             implements LargeRecord {}
 
     record QueryStarted(QueryId queryId) implements QueryRecord {}

@@ -164,7 +164,8 @@ public final class Query {
                 Texts.truncate(registration.sql(), RETAINED_SQL_LENGTH, "..."),
                 isPrepare ? registration.session() : registration.session().withoutPreparedStatements(),
                 registration.resourceGroup(),
-                registration.gatewayWaitMillis());
+                registration.gatewayWaitMillis(),
+                List.of());
     }
 
     void dropText() {

@@ -168,7 +168,7 @@ class RaftLogTest {
         QueryId queryId = new QueryId("q_c1");
         Member leader = cluster.commitName("before");
         LogRecord registered = new LogRecord.QueryRegistered(
-                queryId, new byte[3 << 20], "sql", Session.of("user", null, null, 0), "default", null);
+                queryId, new byte[3 << 20], "sql", Session.of("user", null, null, 0), "default", null, List.of());
         leader.log.append(new LogEntry(leader.leadingTerm, 1, List.of(registered)));
         waitUntil(
                 "the query is registered",

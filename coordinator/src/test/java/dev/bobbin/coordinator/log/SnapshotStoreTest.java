@@ -35,7 +35,8 @@ class SnapshotStoreTest {
                             sql,
                             Session.of("user", null, null, 0),
                             "default",
-                            null))));
+                            null,
+                            List.of()))));
         }
         Path draftFile = directory.resolve("snapshot-draft");
         SnapshotStore store = new SnapshotStore(draftFile);

@@ -41,7 +41,8 @@ class PlanningAdmissionTest {
                         "x".repeat(length),
                         Session.of(user, null, null, 0),
                         "default",
-                        null),
+                        null,
+                        List.of()),
                 results.get(name),
                 () -> started.add(name));
     }

@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
@@ -56,6 +57,35 @@ class CommitGateTest {
 
         assertThat(client.failure.name()).isEqualTo("USER_CANCELED");
         assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
+    }
+
+    @Test
+    void aTombstoneCancelsTheQueriesThatHaveItsKey() {
+        var earlier = cluster.getLeaderRequests().register("earlier", SESSION, 0L, List.of("slug", "key"));
+        var other = cluster.getLeaderRequests().register("other", SESSION, 0L, List.of("other key"));
+        cluster.events.runFor(1000);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(10_000);
+
+        var tombstones = cluster.getLeaderRequests().addTombstones(List.of("key"));
+        cluster.events.runUntil("the tombstone", 1000, tombstones::isDone);
+        assertThat(cluster.getLeaderRequests().listQueries())
+                .filteredOn(status -> status.failure() != null)
+                .extracting(status -> status.queryId())
+                .containsExactly(earlier.resultNow().queryId());
+        var later = cluster.getLeaderRequests().register("later", SESSION, 0L, List.of("key"));
+        cluster.events.runFor(1000);
+
+        assertThat(cluster.getLeaderRequests().listQueries())
+                .extracting(
+                        status -> status.queryId(),
+                        status -> status.failure() == null
+                                ? null
+                                : status.failure().name())
+                .containsExactlyInAnyOrder(
+                        tuple(earlier.resultNow().queryId(), "USER_CANCELED"),
+                        tuple(other.resultNow().queryId(), null),
+                        tuple(later.resultNow().queryId(), "USER_CANCELED"));
     }
 
     @Test

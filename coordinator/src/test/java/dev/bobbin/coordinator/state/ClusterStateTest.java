@@ -45,7 +45,8 @@ class ClusterStateTest {
         apply(
                 new SpoolNodeRegistered(FIRST_NODE),
                 new SpoolNodeRegistered(SECOND_NODE),
-                new QueryRegistered(QUERY_ID, new byte[1], "sql", Session.of("user", null, null, 0), "default", null),
+                new QueryRegistered(
+                        QUERY_ID, new byte[1], "sql", Session.of("user", null, null, 0), "default", null, List.of()),
                 createStep(0, List.of(), admission));
     }
 

@@ -62,8 +62,10 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
 
     /** A restored store can dispatch a detached statement again, so its ID is its default idempotency key. */
     ClientStatement createClusterStatement() {
-        ClientStatement conditional =
-                statement.withHeader(ProtocolHeaders.UNLESS_TOMBSTONE, String.join(",", TombstoneKeys.listKeys(this)));
+        ClientStatement conditional = statement
+                .withHeader(ProtocolHeaders.UNLESS_TOMBSTONE, String.join(",", TombstoneKeys.listKeys(this)))
+                .withHeader(
+                        ProtocolHeaders.CANCELLATION_KEYS, String.join(",", TombstoneKeys.listCancellationKeys(this)));
         return SessionProperties.getValue(statement.session(), SessionProperties.DETACHED)
                         && SessionProperties.getValue(statement.session(), SessionProperties.IDEMPOTENCY_KEY)
                                 .isEmpty()

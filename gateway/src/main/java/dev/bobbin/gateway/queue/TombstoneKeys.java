@@ -28,13 +28,18 @@ final class TombstoneKeys {
 
     /** Returns the keys of the authorized cancellations of {@code query}, and then that of its outcome. */
     static List<String> listKeys(QueuedQuery query) {
+        List<String> keys = new ArrayList<>(listCancellationKeys(query));
+        keys.add(formatOutcomeKey(query.queryId()));
+        return keys;
+    }
+
+    static List<String> listCancellationKeys(QueuedQuery query) {
         List<String> keys = new ArrayList<>();
         for (String slug : Arrays.asList(query.slug(), null)) {
             for (String owner : Arrays.asList(query.statement().session().user(), null)) {
                 keys.add(formatCancellationKey(new DeferredRequests.Request(query.queryId(), slug, owner)));
             }
         }
-        keys.add(formatOutcomeKey(query.queryId()));
         return keys;
     }
 }

@@ -40,6 +40,9 @@ public final class ProtocolHeaders {
     /** In a POST: a list of keys. A cluster that has the tombstone of one answers with status 410 and that key. */
     public static final String UNLESS_TOMBSTONE = "X-Bobbin-Unless-Tombstone";
 
+    /** In a POST: a list of keys. The cluster cancels the query when it gets the tombstone of one. */
+    public static final String CANCELLATION_KEYS = "X-Bobbin-Cancellation-Keys";
+
     /** In the response to a POST: the ID of the registered query. It is absent if the query was refused. */
     public static final String QUERY_ID = "X-Bobbin-Query-Id";
     /** In the response to a POST: the query was refused for a reason that another cluster may not have. */

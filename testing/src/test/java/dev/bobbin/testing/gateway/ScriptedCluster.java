@@ -45,6 +45,7 @@ final class ScriptedCluster implements AutoCloseable {
     final String id;
     final Map<QueryId, ScriptedQuery> queries = new ConcurrentHashMap<>();
     final Set<String> tombstones = ConcurrentHashMap.newKeySet();
+    final Map<String, ScriptedQuery> queriesByCancellationKey = new ConcurrentHashMap<>();
     final AtomicInteger misroutedCount = new AtomicInteger();
     final Map<QueryId, Long> gatewayWaitsMillis = Collections.synchronizedMap(new HashMap<>());
     /** Runs when a gateway renews the commit lease with a token of the present term. */
@@ -136,7 +137,8 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<QueryStatus> register(String sql, Session session, Long gatewayWaitMillis) {
+        public CompletableFuture<QueryStatus> register(
+                String sql, Session session, Long gatewayWaitMillis, List<String> cancellationKeys) {
             return callLeader(() -> {
                 Failure failure = refusal;
                 if (failure != null) {
@@ -148,6 +150,7 @@ final class ScriptedCluster implements AutoCloseable {
                         session);
                 gatewayWaitsMillis.put(query.id, gatewayWaitMillis);
                 queries.put(query.id, query);
+                cancellationKeys.forEach(key -> queriesByCancellationKey.put(key, query));
                 return completedFuture(query.getStatus());
             });
         }

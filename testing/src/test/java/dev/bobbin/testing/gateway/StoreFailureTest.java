@@ -332,6 +332,22 @@ class StoreFailureTest {
                 .isTrue();
     }
 
+    @Test
+    void aCancellationDuringAnOutageHasTheKeyOfAQueryThatHasLeftTheQueue() throws SQLException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        Await.until(() -> cluster.countStarted() == 1);
+        startQueueOutage();
+
+        client.getStatus("DELETE", getNextPath(queued) + "0");
+        assertThat(cluster.tombstones).noneMatch(cluster.queriesByCancellationKey::containsKey);
+        client.getStatus("DELETE", getNextPath(queued));
+        assertThat(cluster.queriesByCancellationKey).isNotEmpty();
+        Await.until(() -> cluster.tombstones.stream().anyMatch(cluster.queriesByCancellationKey::containsKey));
+    }
+
     private String finishWithoutFirstGateway(JsonNode queued) throws SQLException {
         deployment.stopGateway("first");
         endQueueOutage();

@@ -97,6 +97,11 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<QueryStatus> register(String sql, Session session, @Nullable Long gatewayWaitMillis) {
+        return register(sql, session, gatewayWaitMillis, List.of());
+    }
+
+    public CompletableFuture<QueryStatus> register(
+            String sql, Session session, @Nullable Long gatewayWaitMillis, List<String> cancellationKeys) {
         Optional<BobbinException> refusal = spool.getLogLossDetector().findRefusal();
         if (refusal.isPresent()) {
             throw refusal.get();
@@ -115,10 +120,14 @@ public final class ClientRequests {
         context.getSecretRandom().nextBytes(slugKey);
         CompletableFuture<QueryStatus> response = new CompletableFuture<>();
         QueryRegistered registration =
-                new QueryRegistered(queryId, slugKey, sql, session, group.name(), gatewayWaitMillis);
+                new QueryRegistered(queryId, slugKey, sql, session, group.name(), gatewayWaitMillis, cancellationKeys);
         statementQuota.checkRegistration(registration);
         queries.register(registration, group, () -> {
             Query query = context.getState().findQuery(queryId).orElseThrow();
+            // A tombstone can be logged between the caller's check and the registration.
+            if (hasCancellationTombstone(query)) {
+                proposeCancellation(query);
+            }
             spool.getLogWitnesses().runWhenRegistrationSaved(queryId, () -> {
                 respondWithStatus(query, response);
                 // If planning stopped the leader before the response, the client would register the statement again.
@@ -279,9 +288,25 @@ public final class ClientRequests {
     }
 
     public CompletableFuture<Void> addTombstones(List<String> keys) {
-        return keys.stream().allMatch(context.getState()::hasTombstone)
+        CompletableFuture<Void> logged = keys.stream().allMatch(context.getState()::hasTombstone)
                 ? CompletableFuture.completedFuture(null)
                 : appendRecord(new TombstonesAdded(keys));
+        return logged.thenCompose(_ -> {
+            List<Query> canceled = queries.getAll().stream()
+                    .map(QueryRun::getState)
+                    .filter(this::hasCancellationTombstone)
+                    .toList();
+            canceled.forEach(this::proposeCancellation);
+            return canceled.isEmpty() ? logged : appendRecord(new Barrier());
+        });
+    }
+
+    private boolean hasCancellationTombstone(Query query) {
+        return findTombstone(query.getRegistration().cancellationKeys()).isPresent();
+    }
+
+    private void proposeCancellation(Query query) {
+        context.failQuery(query.getId(), StandardErrorCode.USER_CANCELED, "Query was canceled");
     }
 
     public Optional<String> findTombstone(List<String> keys) {

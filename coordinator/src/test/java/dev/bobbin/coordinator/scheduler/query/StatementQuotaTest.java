@@ -82,8 +82,8 @@ class StatementQuotaTest {
 
     private Optional<Query> tryRegister(String user, String sql) {
         QueryId queryId = new QueryId("q" + state.getSequence() + "_c1");
-        QueryRegistered registration =
-                new QueryRegistered(queryId, new byte[0], sql, Session.of(user, null, null, 0), "default", null);
+        QueryRegistered registration = new QueryRegistered(
+                queryId, new byte[0], sql, Session.of(user, null, null, 0), "default", null, List.of());
         try {
             quota.checkRegistration(registration);
         } catch (BobbinException _) {
