@@ -10,14 +10,17 @@
   next change of the schema or expiry stores it. A file in that range, or one whose moved name has left its field, is read by the schema in
   the header of the manifest that its import wrote. If that manifest was rewritten, a file in the range is bound under both mappings, and a
   column on which they disagree fails with FILE_SCHEMA_MISMATCH.
-- **Why the rest has no fix:** The other engine can also rename the column again, rewrite the manifests and expire the snapshots, all
-  before Bobbin stores the reversal. A reversal reuses an earlier schema ID, so the table then equals one in which the file was imported
-  during the move and the new column was merely dropped. That ordinary table must be read, with other values. Only earlier metadata files
-  differ, and a table lists just the last 100 by default, which writers may delete.
+- **Second fix:** Bobbin records when it ends a move itself (`NameHistory.confirmEndingMoves`). If a name has left its field without that
+  record, a later file without a schema may also mean the mapped field, and is refused unless its metrics or other names decide.
+- **Why the rest has no fix:** The other engine can revert Bobbin's renames, import a file, repeat the renames, rewrite the manifests and
+  expire the snapshots. Each step reuses a schema ID, so the table equals one that only Bobbin has altered, and whose importer assigned the
+  metrics by the mapping. That ordinary table must be read, with other values. Only earlier metadata files differ, and a table lists just
+  the last 100 by default, which writers may delete.
 - **Failed attempts:** The first fix misread those files in format version 1, whose recent snapshots are now grouped by schema. Failing
   every read in the range was rejected, since an ordinary expiry would make the table unreadable. Searching the earlier metadata files was
   not tried: it only delays the open case, for up to 100 reads in each statement.
 - **Cost:** A table whose moved name has left its field has its snapshots' summaries scanned for each statement, and its manifests parsed
   once more. A split has one more list, which is usually empty. A file that cannot be dated is refused even if the earlier guess was right.
 - **Test:** `SchemaHistoryTest.aRevertedMoveStillApplies*`, `refusesOnlyTheColumnOfAFileWhoseImportCannotBeDated` and
-  `readsAFileWhoseManifestAloneShowsTheReversal`. `readsAFileOfAReversalThatHasLeftNoTrace` is expected to fail.
+  `readsAFileWhoseManifestAloneShowsTheReversal`. The second fix has `refusesAFileOfAReversalThatHasLeftNoTrace`.
+  `readsAnUndatedFileOfATemporaryReturnToAnEarlierSchema` is expected to fail.

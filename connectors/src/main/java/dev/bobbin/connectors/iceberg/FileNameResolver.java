@@ -113,12 +113,11 @@ record FileNameResolver(List<MovedName> moves, Schema schema, long sequenceNumbe
         }
         for (int id : names.keySet()) {
             Types.NestedField field = schema.findField(id);
-            if (field != null) {
-                movedFields.add(MappedField.of(
-                        id,
-                        names.get(id),
-                        MappingUtil.create(new Schema(field)).find(id).nestedMapping()));
-            }
+            MappedFields children = field == null
+                    ? null
+                    : MappingUtil.create(new Schema(field)).find(id).nestedMapping();
+            movedFields.add(MappedField.of(
+                    id, names.get(id), children == null ? null : moveNames(children, id, candidateIndex)));
         }
         return MappedFields.of(movedFields);
     }

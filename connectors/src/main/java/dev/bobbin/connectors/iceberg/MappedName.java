@@ -1,8 +1,10 @@
 package dev.bobbin.connectors.iceberg;
 
 import com.google.common.base.Splitter;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -46,6 +48,42 @@ public record MappedName(int fieldId, String name, long lastSequenceNumber) {
                             field.nestedMapping() == null ? null : removeNames(field.nestedMapping(), excludedNames));
                 })
                 .toList());
+    }
+
+    /**
+     * Returns {@code changed}, a successor of {@code base} without a name mapping, with a record of each name that it reuses. The record
+     * applies to all files, and shows that a later mapping never gave the name to its earlier fields.
+     */
+    public static TableMetadata recordUnmappedReuse(TableMetadata base, TableMetadata changed) {
+        Set<ImportedName> previousNames = Set.copyOf(ImportedName.listAll(base.schema()));
+        Map<Map.Entry<Integer, String>, ImportedName> newNames = new HashMap<>();
+        ImportedName.listAll(changed.schema()).stream()
+                .filter(name -> !previousNames.contains(name))
+                .forEach(name -> newNames.put(name.getKey(), name));
+        Map<String, String> properties = new HashMap<>();
+        Map<String, String> supersededProperties = new HashMap<>();
+        base.schemas().stream()
+                .flatMap(schema -> ImportedName.listAll(schema).stream())
+                .forEach(earlier -> {
+                    ImportedName name = newNames.get(earlier.getKey());
+                    if (name != null && !name.equals(earlier)) {
+                        new MappedName(name.fieldId(), name.lowerCaseName(), Long.MIN_VALUE)
+                                .addProperty(base, properties);
+                        new MappedName(earlier.fieldId(), name.lowerCaseName(), Long.MIN_VALUE)
+                                .addProperty(base, supersededProperties);
+                    }
+                });
+        supersededProperties.entrySet().retainAll(changed.properties().entrySet());
+        return properties.isEmpty()
+                ? changed
+                : TableMetadata.buildFrom(changed)
+                        .removeProperties(supersededProperties.keySet())
+                        .setProperties(properties)
+                        .build();
+    }
+
+    boolean hasTarget(ImportedName target) {
+        return fieldId == target.fieldId() && name.toLowerCase(Locale.ROOT).equals(target.lowerCaseName());
     }
 
     public void addProperty(TableMetadata table, Map<String, String> properties) {

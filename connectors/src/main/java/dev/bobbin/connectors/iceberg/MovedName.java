@@ -112,9 +112,13 @@ public record MovedName(int mappedFieldId, int fieldId, String name, long lastSe
         return hasName(schema, fieldId) && mapped != null && mapped.names().contains(name);
     }
 
-    private boolean hasName(Schema schema, int id) {
+    boolean hasName(Schema schema, int id) {
         Types.NestedField field = schema.findField(id);
         return field != null && matchesName(field.name());
+    }
+
+    boolean hasTarget(ImportedName target) {
+        return fieldId == target.fieldId() && matchesName(target.lowerCaseName());
     }
 
     boolean matchesName(String otherName) {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -19,7 +18,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.MappedFields;
-import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.mapping.NameMapping;
 
 /**
  * How the meaning of a table's name mapping has changed with its schema, so that each imported file is read by the names that the
@@ -121,14 +120,34 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
 
     /** Returns the fields that have the reused names in {@code importSchema}. */
     public List<ImportedName> listNamesAtImport(Schema importSchema) {
-        Map<Integer, Integer> parentIds = TypeUtil.indexParents(importSchema.asStruct());
-        return TypeUtil.indexById(importSchema.asStruct()).values().stream()
-                .filter(field -> movedNames.stream()
-                        .anyMatch(move -> move.differsFromMapping() && move.matchesName(field.name())))
-                .map(field -> new ImportedName(
-                        parentIds.getOrDefault(field.fieldId(), ImportedName.ROOT_ID),
-                        field.name().toLowerCase(Locale.ROOT),
-                        field.fieldId()))
+        return ImportedName.listAll(importSchema).stream()
+                .filter(name -> movedNames.stream()
+                        .anyMatch(move -> move.differsFromMapping() && move.matchesName(name.lowerCaseName())))
+                .toList();
+    }
+
+    /** Returns the fields whose metrics an importer may have stored under {@code fieldId} for a file that has {@code sequenceNumber}. */
+    public Set<Integer> findMeasuredFieldIds(int fieldId, long sequenceNumber) {
+        List<MovedName> datedMoves = selectMovesBefore(sequenceNumber).stream()
+                .filter(move -> move.mappedFieldId() == fieldId)
+                .filter(move -> sequenceNumber > move.lastUndatedNumber())
+                .toList();
+        Set<Integer> ids = new HashSet<>(Set.of(fieldId));
+        MovedName.selectLastMoves(datedMoves).forEach(move -> ids.add(move.fieldId()));
+        return ids;
+    }
+
+    /**
+     * Repeats the moves that the change from {@code previous} to {@code changed} ends, which shows that they were in effect until then.
+     * Without that record, another engine may have given the name back to its mapped field for a while.
+     */
+    public List<MovedName> confirmEndingMoves(
+            Schema previous, Schema changed, NameMapping mapping, Supplier<Long> lastSequenceNumber) {
+        return MovedName.selectLastMoves(movedNames).stream()
+                .filter(move -> move.differsFromMapping()
+                        && move.isInEffect(previous, mapping)
+                        && !move.hasName(changed, move.fieldId()))
+                .map(move -> MovedName.of(move.mappedFieldId(), move.fieldId(), move.name(), lastSequenceNumber.get()))
                 .toList();
     }
 
@@ -142,7 +161,7 @@ public record NameHistory(List<MappedName> addedNames, List<MovedName> movedName
         List<MappedName> laterNames = addedNames.stream()
                 .filter(name -> sequenceNumber <= name.lastSequenceNumber())
                 .toList();
-        List<MappedFields> mappings = movedNames.isEmpty()
+        List<MappedFields> mappings = movedNames.isEmpty() && namesAtImport.isEmpty()
                 ? List.of(mapping)
                 : new FileNameResolver(movedNames, schema, sequenceNumber, namesAtImport).listMappings(mapping);
         return mappings.stream()

@@ -73,7 +73,7 @@ final class FileMatcher {
 
     /** Applies the predicates that the scanner ignores because of moved names. */
     private boolean mayMatchMetrics(FileScanTask task, org.apache.iceberg.expressions.Expression inclusive) {
-        return snapshot.nameHistory().movedNames().isEmpty()
+        return !snapshot.mayHaveUnreliableMetrics()
                 || listReliableMetrics(task, inclusive).stream()
                         .anyMatch(new InclusiveMetricsEvaluator(task.spec().schema(), inclusive)::eval);
     }
@@ -98,7 +98,7 @@ final class FileMatcher {
 
     /** Describes the file of {@code task}, or each of its parts, with metrics that are right for the columns of {@code predicate}. */
     private List<DataFile> listReliableMetrics(FileScanTask task, org.apache.iceberg.expressions.Expression predicate) {
-        if (snapshot.nameHistory().movedNames().isEmpty()) {
+        if (!snapshot.mayHaveUnreliableMetrics()) {
             return List.of(task.file());
         }
         Set<Integer> fieldIds = Binder.boundReferences(task.spec().schema().asStruct(), List.of(predicate), true);

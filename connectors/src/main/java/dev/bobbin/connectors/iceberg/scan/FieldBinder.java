@@ -72,7 +72,7 @@ record FieldBinder(
         return matches.stream().findFirst();
     }
 
-    private static int getId(ParquetField field, @Nullable MappedFields mapping) {
+    static int getId(ParquetField field, @Nullable MappedFields mapping) {
         if (field.header().id() != ParquetField.NO_ID) {
             return field.header().id();
         }

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.scan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.bobbin.connectors.iceberg.ImportedName;
+import dev.bobbin.connectors.iceberg.ReusedNames;
 import dev.bobbin.connectors.storage.FileEntry;
 import dev.bobbin.core.vector.Value;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param importId differs between files that were added to tables under one location; likewise in delete files
  * @param sequenceNumber from {@link ManifestScanner#getSequenceNumber}
  * @param namesAtImport from {@link ManifestScanner#listNamesAtImport}
+ * @param fieldSizes from {@link ReusedNames#sumFieldSizes}
  * @param partitionValues by the ID of the source field, for identity partitions
  * @param omittedFieldIds the source fields whose values are too long for {@code partitionValues}
  * @param deletes null if there are too many
@@ -27,6 +29,7 @@ public record IcebergSplit(
         long importId,
         long sequenceNumber,
         List<ImportedName> namesAtImport,
+        SortedMap<Integer, Long> fieldSizes,
         long start,
         long end,
         SortedMap<Integer, Value> partitionValues,

@@ -11,6 +11,7 @@ import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.connectors.iceberg.LibraryThreads;
 import dev.bobbin.connectors.iceberg.ManifestEntries;
 import dev.bobbin.connectors.iceberg.NameHistory;
+import dev.bobbin.connectors.iceberg.SnapshotNames;
 import dev.bobbin.connectors.storage.ParallelLoader;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -73,7 +75,7 @@ public final class ManifestScanner {
     private final FileIO files;
     private final @Nullable Snapshot snapshot;
     private final Supplier<Map<String, Long>> groupSequenceNumbers = Suppliers.memoize(this::readGroupSequenceNumbers);
-    private final Supplier<Map<String, List<ImportedName>>> importedNames = Suppliers.memoize(this::readImportedNames);
+    private final Supplier<Map<String, SnapshotNames>> importedNames = Suppliers.memoize(this::readImportedNames);
 
     public ManifestScanner(SnapshotDescriptor descriptor, FileIO files) {
         this.descriptor = descriptor;
@@ -103,8 +105,11 @@ public final class ManifestScanner {
                 .planWith(LibraryThreads.POOL)
                 .ignoreResiduals()
                 .filter(FilterRelaxation.ignoreColumns(filter, getColumnsWithUnreliableMetrics()));
-        try (CloseableIterable<FileScanTask> tasks =
-                (includesStatistics ? scan.includeColumnStats() : scan).planFiles()) {
+        try (CloseableIterable<FileScanTask> tasks = (includesStatistics
+                                || !descriptor.reusedNames().isEmpty()
+                        ? scan.includeColumnStats()
+                        : scan)
+                .planFiles()) {
             tasks.forEach(consumer);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -121,8 +126,11 @@ public final class ManifestScanner {
     public boolean hasReliableMetrics(DataFile file, Set<Integer> fieldIds) {
         Map<Integer, Long> valueCounts = requireNonNullElse(file.valueCounts(), Map.of());
         return Collections.disjoint(
-                descriptor.nameHistory().getIdsWithUnreliableMetrics(getSequenceNumber(file), valueCounts.keySet()),
-                fieldIds);
+                        descriptor
+                                .nameHistory()
+                                .getIdsWithUnreliableMetrics(getSequenceNumber(file), valueCounts.keySet()),
+                        fieldIds)
+                && Collections.disjoint(descriptor.reusedNames().staleFieldIds(), fieldIds);
     }
 
     private Map<String, Long> readGroupSequenceNumbers() {
@@ -137,33 +145,50 @@ public final class ManifestScanner {
         return byLocation;
     }
 
-    /** See {@link NameHistory#listNamesAtImport}. It is empty if the history suffices, or if no manifest or snapshot has the schema. */
+    /** Returns the fields that had the reused names at the import of {@code file}, or none if no manifest or snapshot has the schema. */
     List<ImportedName> listNamesAtImport(DataFile file) {
         NameHistory history = descriptor.nameHistory();
-        return !history.movedNames().isEmpty() && history.needsImportSchema(getSequenceNumber(file))
-                ? importedNames.get().getOrDefault(file.location(), List.of())
-                : List.of();
+        boolean followsMove = !history.movedNames().isEmpty() && history.needsImportSchema(getSequenceNumber(file));
+        SnapshotNames names = followsMove || !descriptor.reusedNames().isEmpty()
+                ? importedNames.get().get(file.location())
+                : null;
+        if (names == null) {
+            return List.of();
+        }
+        return followsMove
+                ? Stream.concat(names.movedNames().stream(), names.reusedNames().stream())
+                        .distinct()
+                        .toList()
+                : names.reusedNames();
+    }
+
+    SortedMap<Integer, Long> sumFieldSizes(DataFile file) {
+        return descriptor.reusedNames().sumFieldSizes(file);
     }
 
     /** A manifest's header has the table's schema when it was written, so it applies to the files that its own snapshot has added. */
-    private Map<String, List<ImportedName>> readImportedNames() {
-        Map<Long, List<ImportedName>> bySnapshotId = new HashMap<>();
-        descriptor
-                .snapshotNames()
-                .forEach(group -> group.snapshotIds().forEach(id -> bySnapshotId.put(id, group.names())));
-        Map<String, List<ImportedName>> byLocation = new HashMap<>();
+    private Map<String, SnapshotNames> readImportedNames() {
+        Map<Long, SnapshotNames> bySnapshotId = new HashMap<>();
+        descriptor.snapshotNames().forEach(group -> group.snapshotIds().forEach(id -> bySnapshotId.put(id, group)));
+        SnapshotNames unknownNames = new SnapshotNames(List.of(), List.of(), List.of());
+        Map<String, SnapshotNames> byLocation = new HashMap<>();
         ParallelLoader.loadAll(requireNonNull(snapshot).dataManifests(files), manifest -> {
-                    List<ImportedName> names = descriptor.nameHistory().listNamesAtImport(readHeaderSchema(manifest));
+                    SnapshotNames names = SnapshotNames.of(
+                            List.of(), readHeaderSchema(manifest), descriptor.nameHistory(), descriptor.reusedNames());
                     return Maps.transformValues(
                             ManifestEntries.readSnapshotIds(manifest, files),
-                            id -> id.equals(manifest.snapshotId()) ? names : bySnapshotId.getOrDefault(id, List.of()));
+                            id -> id.equals(manifest.snapshotId())
+                                    ? names
+                                    : bySnapshotId.getOrDefault(id, unknownNames));
                 })
                 .forEach(byLocation::putAll);
         return byLocation;
     }
 
     private Set<String> getColumnsWithUnreliableMetrics() {
-        return descriptor.nameHistory().getIdsWithUnreliableMetrics().stream()
+        return Stream.concat(
+                        descriptor.nameHistory().getIdsWithUnreliableMetrics().stream(),
+                        descriptor.reusedNames().staleFieldIds().stream())
                 .map(ManifestScanner::getFieldName)
                 .collect(Collectors.toSet());
     }

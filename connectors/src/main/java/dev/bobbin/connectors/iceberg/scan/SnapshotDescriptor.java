@@ -4,6 +4,7 @@ import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.connectors.HiddenColumns;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.NameHistory;
+import dev.bobbin.connectors.iceberg.ReusedNames;
 import dev.bobbin.connectors.iceberg.RowLineage;
 import dev.bobbin.connectors.iceberg.SnapshotNames;
 import dev.bobbin.connectors.parquet.ColumnBinding;
@@ -47,6 +48,7 @@ public record SnapshotDescriptor(
         List<String> specJsons,
         @Nullable String nameMappingJson,
         NameHistory nameHistory,
+        ReusedNames reusedNames,
         List<SnapshotNames> snapshotNames) {
     public static SnapshotDescriptor ofCurrent(TableMetadata table) {
         return of(table, table.currentSnapshot(), table.schema());
@@ -67,6 +69,7 @@ public record SnapshotDescriptor(
         table.specs().forEach(spec -> spec.fields().forEach(field -> usableIds.add(field.sourceId())));
         otherFields.keySet().retainAll(usableIds);
         NameHistory history = NameHistory.of(table);
+        ReusedNames reusedNames = ReusedNames.of(table, history);
         return new SnapshotDescriptor(
                 snapshot == null ? null : SnapshotParser.toJson(snapshot, false),
                 SchemaParser.toJson(schema),
@@ -74,7 +77,14 @@ public record SnapshotDescriptor(
                 table.specs().stream().map(PartitionSpecParser::toJson).toList(),
                 table.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
                 history,
-                SnapshotNames.listAll(table, history));
+                reusedNames,
+                SnapshotNames.listAll(table, history, reusedNames));
+    }
+
+    /** Returns whether {@link ManifestScanner#hasReliableMetrics} can be false. */
+    public boolean mayHaveUnreliableMetrics() {
+        return !nameHistory.movedNames().isEmpty()
+                || !reusedNames.staleFieldIds().isEmpty();
     }
 
     public Schema getSchema() {
@@ -112,15 +122,11 @@ public record SnapshotDescriptor(
         if (nameMappingJson == null) {
             return new FieldBinder(footer.schema(), null, partitionValues, split.lineage())::bind;
         }
-        List<FieldBinder> binders = nameHistory
-                .listMappings(
-                        NameMappingParser.fromJson(nameMappingJson).asMappedFields(),
-                        getSchema(),
-                        split.sequenceNumber(),
-                        split.namesAtImport())
-                .stream()
-                .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
-                .toList();
+        List<FieldBinder> binders = new MappingSelector(
+                        this, NameMappingParser.fromJson(nameMappingJson).asMappedFields(), footer, split)
+                .selectMappings().stream()
+                        .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
+                        .toList();
         return field -> {
             if (binders.size() > 1
                     && binders.stream()

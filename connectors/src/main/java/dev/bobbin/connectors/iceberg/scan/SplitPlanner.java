@@ -45,6 +45,7 @@ final class SplitPlanner {
                     .filter(offset -> offset > 0 && offset < entry.sizeBytes())
                     .forEach(ends::add);
         }
+        SortedMap<Integer, Long> fieldSizes = manifests.sumFieldSizes(file);
         List<IcebergSplit> splits = new ArrayList<>();
         for (long end : ends) {
             splits.add(new IcebergSplit(
@@ -52,6 +53,7 @@ final class SplitPlanner {
                     getImportId(file),
                     manifests.getSequenceNumber(file),
                     manifests.listNamesAtImport(file),
+                    fieldSizes,
                     splits.isEmpty() ? 0 : splits.getLast().end(),
                     end,
                     partitionValues,

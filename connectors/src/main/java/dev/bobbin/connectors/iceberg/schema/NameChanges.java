@@ -21,6 +21,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -42,7 +43,7 @@ public final class NameChanges {
     public static TableMetadata recordNames(TableMetadata base, TableMetadata changed, FileIO io) {
         String json = base.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
         if (json == null) {
-            return changed;
+            return MappedName.recordUnmappedReuse(base, changed);
         }
         NameHistory history = NameHistory.readStorableHistory(base, () -> readAddingSnapshotIds(base, io));
         Map<String, String> properties = new HashMap<>();
@@ -51,9 +52,10 @@ public final class NameChanges {
                 Suppliers.memoize(() -> base.formatVersion() == 1
                         ? history.addSnapshotGroup(base, readAddingSnapshotIds(base, io), properties)
                         : base.lastSequenceNumber()));
-        changes.collectNames(
-                NameMappingParser.fromJson(json).asMappedFields(),
-                changed.schema().asStruct());
+        NameMapping mapping = NameMappingParser.fromJson(json);
+        changes.movedNames.addAll(
+                history.confirmEndingMoves(base.schema(), changed.schema(), mapping, changes.lastSequenceNumber));
+        changes.collectNames(mapping.asMappedFields(), changed.schema().asStruct());
         changes.addedNames.forEach(name -> name.addProperty(base, properties));
         history.addMovedNames(base, changes.movedNames, properties);
         return TableMetadata.buildFrom(changed).setProperties(properties).build();

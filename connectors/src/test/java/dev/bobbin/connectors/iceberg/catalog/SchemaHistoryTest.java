@@ -3,11 +3,16 @@ package dev.bobbin.connectors.iceberg.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.bobbin.connectors.ColumnDefinition;
 import dev.bobbin.connectors.Scans;
 import dev.bobbin.connectors.TableVersion;
 import dev.bobbin.connectors.TestPredicates;
 import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.parquet.FooterCache;
+import dev.bobbin.connectors.parquet.ParquetFooter;
+import dev.bobbin.connectors.storage.FileEntry;
+import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.connectors.write.TableAlteration;
 import dev.bobbin.core.type.Column;
@@ -241,13 +246,22 @@ class SchemaHistoryTest extends SharedTableFixture {
     }
 
     @Test
-    @ExpectedFailure("moved-name-outlives-its-column")
-    void readsAFileOfAReversalThatHasLeftNoTrace() throws IOException {
+    void refusesAFileOfAReversalThatHasLeftNoTrace() throws IOException {
         importFileDuringTemporaryReversal(2);
-        table.rewriteManifests().clusterBy(_ -> 0).commit();
-        expireAsOtherEngine();
+        removeImportSchemas();
 
-        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.of("b"));
+        assertThatThrownBy(() -> readValues("title")).hasMessageContaining("is ambiguous");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readsAnUndatedFileAfterBobbinDroppedTheColumnOfAReusedName(int formatVersion) throws IOException {
+        createTableWithMovedName(formatVersion);
+        append("SELECT 2 AS id, 'dropped' AS name", "{}", "");
+        alter(new TableAlteration.DropColumn(List.of("name"), false));
+        removeImportSchemas();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.NULL);
     }
 
     @ParameterizedTest
@@ -275,30 +289,116 @@ class SchemaHistoryTest extends SharedTableFixture {
         assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"), Value.of("d"));
     }
 
-    @Test
-    @ExpectedFailure("foreign-mapping-voids-moved-names")
-    void readsAnUndatedFileOfATemporaryColumnWithAReusedName() throws IOException {
-        createTableWithMovedName(2);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsAnUndatedFileOfATemporaryColumnOnlyWithMetrics(boolean hasMetrics) throws IOException {
+        createTableWithMetrics(2);
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        addColumn("name");
         table.updateSchema().renameColumn("name", "other").commit();
         table.updateSchema().addColumn("Name", Types.StringType.get()).commit();
-        append("SELECT 2 AS id, 'dropped' AS name", "{}", "");
+        importFile("SELECT 2 AS id, 'dropped' AS name", hasMetrics ? List.of(1, 4) : List.of());
         table.updateSchema().deleteColumn("Name").commit();
         table.updateSchema().renameColumn("other", "Name").commit();
-        table.rewriteManifests().clusterBy(_ -> 0).commit();
-        expireAsOtherEngine();
+        removeImportSchemas();
 
-        assertThat(readValues("name")).containsExactly(Value.NULL, Value.NULL);
+        if (hasMetrics) {
+            assertThat(readValues("name")).containsExactly(Value.NULL, Value.NULL);
+        } else {
+            assertThatThrownBy(() -> readValues("name")).hasMessageContaining("is ambiguous");
+        }
     }
 
-    @Test
-    @ExpectedFailure("foreign-name-reuse-misreads-imports")
-    void readsAnImportAfterAnotherEngineHasReusedAName() throws IOException {
-        recreateTable(2);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readsAnImportAfterAnotherEngineHasReusedAName(int formatVersion) throws IOException {
+        recreateTable(formatVersion);
         importFirstFile();
         alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
         table.updateSchema().addColumn("name", Types.StringType.get()).commit();
-
         assertThat(readValues("title")).containsExactly(Value.of("a"));
+
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        assertThat(readValues("name")).containsExactly(Value.NULL);
+
+        expireAsOtherEngine();
+        assertThatThrownBy(() -> readValues("name")).hasMessageContaining("is ambiguous");
+        assertThat(readIds(getTable())).containsExactly(1L);
+    }
+
+    @Test
+    void readsAnUndatedFileAfterBobbinReusedANameBeforeTheFirstImport() throws IOException {
+        for (int repetition = 0; repetition < 2; repetition++) {
+            alter(new TableAlteration.DropColumn(List.of("name"), false));
+            addColumn("name");
+        }
+        importFirstFile();
+        removeImportSchemas();
+
+        assertThat(readValues("name")).containsExactly(Value.of("a"));
+    }
+
+    /** The last file has no metrics, but only one schema has a column for each of its names. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readsUndatedFilesByTheirMetricsAndNames(int formatVersion) throws IOException {
+        createTableWithMetrics(formatVersion);
+        table.updateSchema().renameColumn("Name", "title").commit();
+        table.updateSchema().addColumn("Name", Types.StringType.get()).commit();
+        importFile("SELECT 2 AS id, 'b' AS name", List.of(1, 3));
+        importFile("SELECT 3 AS id, 'c' AS name, 'd' AS title", List.of());
+        removeImportSchemas();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.NULL, Value.of("d"));
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"), Value.of("c"));
+    }
+
+    @Test
+    void readsSwappedNamesByTheSizesOfTheirColumns() throws IOException {
+        createTableWithMetrics(2);
+        addColumn("title");
+        importFile("SELECT 2 AS id, 'b' AS name, 'longer' AS title", List.of(1, 2, 3));
+        swapNamesAsOtherEngine();
+        importFile("SELECT 3 AS id, 'longer' AS name, 'c' AS title", List.of(1, 3, 2));
+        removeImportSchemas();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.of("b"), Value.of("c"));
+    }
+
+    /** Version 0.2.0 changed the schema without the mapping, by which Spark assigns the metrics of a later import. */
+    @Test
+    void ignoresTheMetricsOfAFieldThatKeepsAReusedNameWithoutAMove() throws IOException {
+        createTableWithMetrics(2);
+        String mapping = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+        table.updateSchema().renameColumn("Name", "title").commit();
+        table.updateSchema().addColumn("Name", Types.StringType.get()).commit();
+        table.updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, mapping)
+                .commit();
+        importFile("SELECT 2 AS id, 'b' AS name", List.of(1, 2));
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.NULL);
+        Expression isNull =
+                TestPredicates.call(Operators.IS_NULL, new Expression.ColumnReference(1, VarcharType.VARCHAR));
+        assertThat(countSplits(getTable(), isNull)).isEqualTo(2);
+    }
+
+    /** Each change of the other engine returns to a schema that the table already has. */
+    @Test
+    @ExpectedFailure("moved-name-outlives-its-column")
+    void readsAnUndatedFileOfATemporaryReturnToAnEarlierSchema() throws IOException {
+        createTableWithMetrics(2);
+        addColumn("title");
+        alter(new TableAlteration.RenameColumn(List.of("name"), "other", false));
+        alter(new TableAlteration.RenameColumn(List.of("title"), "name", false));
+        table.updateSchema().renameColumn("name", "title").commit();
+        table.updateSchema().renameColumn("other", "Name").commit();
+        importFile("SELECT 2 AS id, 'b' AS name", List.of(1, 2));
+        table.updateSchema().renameColumn("Name", "other").commit();
+        table.updateSchema().renameColumn("title", "name").commit();
+        removeImportSchemas();
+
+        assertThat(readValues("other")).containsExactly(Value.of("a"), Value.of("b"));
     }
 
     @Test
@@ -544,11 +644,57 @@ class SchemaHistoryTest extends SharedTableFixture {
         lake.execute(Lakehouse.Write.of(lake.catalog().beginRollback(Lakehouse.createKey(), "s", "t", snapshotId)));
     }
 
-    private void importFirstFile() throws IOException {
+    private void setNameMapping() {
         table.updateProperties()
                 .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(table.schema())))
                 .commit();
+    }
+
+    private void importFirstFile() throws IOException {
+        setNameMapping();
         append("SELECT 1 AS id, 'a' AS name", "{}", "");
+    }
+
+    private void createTableWithMetrics(int formatVersion) throws IOException {
+        recreateTable(formatVersion);
+        setNameMapping();
+        importFile("SELECT 1 AS id, 'a' AS name", List.of(1, 2));
+    }
+
+    /** Imports one row without NULLs, and stores the metrics of its columns under {@code metricIds}. */
+    private void importFile(String query, List<Integer> metricIds) throws IOException {
+        LocalStorage storage = new LocalStorage();
+        FileEntry file = storage.describeFile(writeFile(query, "{}").toString());
+        List<ParquetFooter.Chunk> chunks = new FooterCache()
+                .getFooter(storage, file)
+                .rowGroups()
+                .getFirst()
+                .chunks();
+        table.newAppend()
+                .appendFile(DataFiles.builder(table.spec())
+                        .withPath("file:" + file.location())
+                        .withFileSizeInBytes(file.sizeBytes())
+                        .withMetrics(new Metrics(
+                                1L,
+                                Maps.toMap(
+                                        metricIds,
+                                        id -> chunks.get(metricIds.indexOf(id)).sizeBytes()),
+                                Maps.toMap(metricIds, _ -> 1L),
+                                Maps.toMap(metricIds, _ -> 0L),
+                                null))
+                        .build())
+                .commit();
+    }
+
+    private void swapNamesAsOtherEngine() {
+        table.updateSchema().renameColumn("Name", "other").commit();
+        table.updateSchema().renameColumn("title", "Name").commit();
+        table.updateSchema().renameColumn("other", "title").commit();
+    }
+
+    private void removeImportSchemas() {
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        expireAsOtherEngine();
     }
 
     private void addColumn(String name) {
