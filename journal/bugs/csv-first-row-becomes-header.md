@@ -6,4 +6,7 @@
 - **Fix:** A name with the pattern of most values below it is refused (`CellPatterns`), as is a comment above a header. So is a file whose header shares no name with the others (`CsvHeaders`). `name,2023,2024` stays a header.
 - **Rejected:** Masking all letters, which would refuse `col1` above `value1`.
 - **Cost:** Files with unrelated headers need `header: true`. A lone file whose first row is only words and years is still read with a header.
+- **Why the rest has no fix:** `Leeds,2019,2020` above `York,870,905` is data, and `Depot,2019,2020` above the same rows is the header of an
+  ordinary pivot table. The files differ only in the meaning of one capitalized word of five letters. Any rule that reads or refuses the
+  first does the same to the second (`KnownTextIssuesTest.readsAFirstRowOfWordsAndYearsAsData`).
 - **Test:** `TextMisreadTest`.

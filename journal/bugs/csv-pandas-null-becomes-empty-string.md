@@ -5,4 +5,7 @@
 - **Cause:** `""` is the empty string unless the file quotes every cell.
 - **Fix:** None. Other writers produce the same bytes for the empty string, and the rule lets Bobbin read its own output. `"nullValues": [""]` gives the result of 0.2.0.
 - **Cost:** None.
+- **Why no fix is possible:** pandas 3.0.6 was run with `None` and with the empty string in the same row. It wrote identical bytes for both,
+  in one column and with `QUOTE_NONNUMERIC`. DuckDB wrote that file of one column for the empty string too. Either reading is wrong for one
+  of them, and an error would refuse every such file with an empty string.
 - **Test:** `KnownTextIssuesTest`, as expected failures.

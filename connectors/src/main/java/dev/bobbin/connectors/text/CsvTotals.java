@@ -10,9 +10,14 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the row of sums that a spreadsheet has below its data. */
+/** Recognizes the row of sums that a spreadsheet has below its data, and those below groups of its rows. */
 final class CsvTotals {
     private static final Pattern LABEL = Pattern.compile("((grand )?totals?|sum):?", Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern SUBTOTAL_WORD = Pattern.compile("\\bsub[- ]?totals?\\b", Pattern.CASE_INSENSITIVE);
+
+    /** Finds the word in {@code Subtotal}, {@code North Total} and {@code Total for May}. */
+    private static final Pattern TOTAL_WORD = Pattern.compile("\\b((sub)?totals?|sum)\\b", Pattern.CASE_INSENSITIVE);
 
     private final TextFile file;
     private final TextOptions options;
@@ -37,13 +42,19 @@ final class CsvTotals {
         List<Cells> rows = lastRows.stream()
                 .filter(row -> !listValues(row).stream().allMatch(String::isEmpty))
                 .toList();
+        if (rows.stream().anyMatch(row -> hasWord(row, TOTAL_WORD))) {
+            rejectSubtotals(delimiter, dataOffset);
+        }
         if (rows.isEmpty() || (!isDeclared() && rows.stream().noneMatch(this::hasLabel))) {
             return OptionalLong.empty();
         }
         hasRepeatedLabel = rows.stream().filter(this::hasLabel).count() > 1;
         addRows(delimiter, dataOffset, rows.getFirst().offset());
         for (Cells row : rows.subList(0, rows.size() - 1)) {
-            if (hasLabel(row) && (isDeclared() ? hasSum(row) : hasSumOfSeveralValues(row) && hasOnlySums(row))) {
+            if (hasLabel(row)
+                    && ((isDeclared() || endsSummedColumns(row, rows))
+                            ? hasSum(row)
+                            : hasSumOfSeveralValues(row) && hasOnlySums(row))) {
                 throw createError(
                         row,
                         "this row may hold the totals of those above it, but other rows follow; remove those, or set totalsRow to false in %s to read every row");
@@ -62,7 +73,94 @@ final class CsvTotals {
                     lastRow,
                     "the last row has the sum of the others but no cell 'Total', or the reverse; correct the row, or set totalsRow to false in %s and filter the totals in the query");
         }
+        if (isTotalsRow && !hasCertainSum(lastRow)) {
+            throw createError(
+                    lastRow,
+                    "the last row may be data whose number resembles a sum; set totalsRow to false in %s and filter the totals in the query");
+        }
         return isTotalsRow ? OptionalLong.of(lastRow.offset()) : OptionalLong.empty();
+    }
+
+    /** Returns whether no later one of {@code rows} has a number below a sum of {@code row}, as in a footer. */
+    private boolean endsSummedColumns(Cells row, List<Cells> rows) {
+        return rows.stream()
+                .filter(other -> other.offset() > row.offset())
+                .flatMapToInt(this::listNumberIndexes)
+                .noneMatch(index -> equalsSum(row, index));
+    }
+
+    /**
+     * Skipping a row needs more evidence than refusing it. A match is insufficient if it needs the worst case of many rounding errors, if
+     * it may be the row number 3, or if it is a zero beside other values.
+     */
+    private boolean hasCertainSum(Cells row) {
+        long valueCount =
+                listValues(row).stream().filter(text -> !text.isEmpty()).count();
+        boolean hasOtherText = valueCount > listNumberIndexes(row).count() + 1;
+        return listNumberIndexes(row)
+                .filter(index -> equalsSum(row, index) && isNearSum(row, index))
+                .anyMatch(index -> hasOnlySums(row)
+                        ? nonzeroCounts[index] > 0 || !hasOtherText
+                        : nonzeroCounts[index] > 1 && !mayBeThirdRowNumber(row, index));
+    }
+
+    private boolean mayBeThirdRowNumber(Cells row, int index) {
+        return nonzeroCounts[index] == 2
+                && sums[index] == 3
+                && listValues(row).subList(0, index).stream().noneMatch(LABEL.asMatchPredicate());
+    }
+
+    /** Independent rounding errors grow with the square root of their number. */
+    private boolean isNearSum(Cells row, int index) {
+        String text = getValue(row, index);
+        Double total = parseNumber(text);
+        double likelyError = getRoundingUnit(text) * Math.sqrt(nonzeroCounts[index] + 1.0);
+        return total != null
+                && Math.abs(total - sums[index])
+                        <= Math.max(likelyError, Math.abs(total) / 10) + absoluteSums[index] * 1e-9;
+    }
+
+    /** Returns the value of the last digit of a fraction, or 0 for an integer. */
+    private static double getRoundingUnit(String number) {
+        int pointIndex = Math.max(number.indexOf('.'), number.indexOf(','));
+        return pointIndex < 0 ? 0 : Math.pow(10, pointIndex + 1 - number.length());
+    }
+
+    /**
+     * Fails if the file is a report with subtotals. Since a name can have {@link #TOTAL_WORD} and match a sum by chance, the search ends at
+     * the first such row whose numbers are not the sums of its group, and it needs two matches or the word "Subtotal".
+     */
+    private void rejectSubtotals(char delimiter, long dataOffset) {
+        try (TextFile reopenedFile = file.reopen()) {
+            CsvTokenizer tokenizer = new CsvTokenizer(reopenedFile, delimiter);
+            CsvTotals group = new CsvTotals(file, options, sums.length);
+            int matchCount = 0;
+            for (Cells row = tokenizer.readRow(); row != null; row = tokenizer.readRow()) {
+                ThreadControl.yieldIfNeeded();
+                if (row.offset() < dataOffset) {
+                    continue;
+                }
+                if (!hasWord(row, TOTAL_WORD)) {
+                    group.addRow(row);
+                    continue;
+                }
+                boolean isExplicit = hasWord(row, SUBTOTAL_WORD);
+                group.hasRepeatedLabel = !isExplicit;
+                if (!group.hasOnlySums(row)) {
+                    return;
+                }
+                if (group.hasSumOfSeveralValues(row) && (++matchCount > 1 || isExplicit)) {
+                    throw createError(
+                            row,
+                            "this row may hold the subtotals of those above it; remove such rows, or set totalsRow to false in %s and filter them in the query");
+                }
+                group = new CsvTotals(file, options, sums.length);
+            }
+        }
+    }
+
+    private boolean hasWord(Cells row, Pattern word) {
+        return listValues(row).stream().anyMatch(word.asPredicate());
     }
 
     private BobbinException createError(Cells row, String format) {
@@ -139,9 +237,7 @@ final class CsvTotals {
     private boolean equalsSum(Cells row, int index) {
         String text = getValue(row, index);
         Double total = parseNumber(text);
-        int pointIndex = Math.max(text.indexOf('.'), text.indexOf(','));
-        double roundingError =
-                pointIndex < 0 ? 0 : (nonzeroCounts[index] + 1) * 5 * Math.pow(10, pointIndex - text.length());
+        double roundingError = (nonzeroCounts[index] + 1) * getRoundingUnit(text) / 2;
         if (total == null) {
             return false;
         }

@@ -32,11 +32,67 @@ class CsvTotalsTest extends TextTableFixture {
             {"nullValues": ["NA"]}                      | n,d,amount~a,x,1~b,y,2~Total,NA,3
             {}                                          | n,amount~a,1~b,99999~Total,1e+05
             {}                                          | n,amount~a,0.1~b,0.2~c,0.3~d,0.1~Total,0.8
+            {}                                          | n,amount~a,10~Total,10~Source: SAP,
+            {}                                          | n,year,amount~a,2024,10~b,2024,25~Total,2024,35~Exported,2025,
             """)
     void refusesTotalsBesideFootersAndNulls(String declaration, String lines) throws IOException {
         writeFile("_schema.json", declaration);
         writeFile("a.csv", lines.replace('~', '\n') + "\n");
         assertThatThrownBy(this::readRows).hasMessageContaining("totalsRow");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Leeds,1~York,2~Subtotal,3~Bath,4~Wells,5~Subtotal,9~Hull,7",
+                "Leeds,1~York,2~Sub-total:,3~Hull,7",
+                "North,1~North,2~North Total,3~East,6~East Total,6~South,4~South,5~South Total,9~Grand Total,18"
+            })
+    void refusesSubtotalsUnlessTheyAreDeclaredAsData(String lines) throws IOException {
+        writeFile("a.csv", "depot,amount\n" + lines.replace('~', '\n') + "\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("subtotals");
+
+        writeFile("_schema.json", "{\"totalsRow\": false}");
+        assertThat(formatRows()).isEqualTo(lines);
+    }
+
+    @Test
+    void refusesTheSubtotalsOfLargeGroups() throws IOException {
+        writeFile("a.csv", "name,amount\n" + ("Ann,2\n".repeat(500) + "Total,1000\n").repeat(2));
+        assertThatThrownBy(this::readRows).hasMessageContaining("subtotals");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Soap,1~Floss,2~Colgate Total,3~Soap,4",
+                "Soap,1~Colgate Total,5~Soap,1~Floss,1~Colgate Total,2~Soap,1~Floss,2~Colgate Total,3",
+                "Subtotal,10~Tax,2~Shipping,3~Subtotal,5"
+            })
+    void readsNamesThatContainTheWordTotal(String lines) throws IOException {
+        writeFile("a.csv", "item,amount\n" + lines.replace('~', '\n') + "\n");
+        assertThat(formatRows()).isEqualTo(lines);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            name,amount        | BP,1.25~Eni,-1.25~      | 10000 | Total,42.10
+            name,amount,claims | BP,£100,0~Eni,£250,0~   | 1     | Total,£70,0
+            id,name,amount     | 1,BP,100~2,Eni,250~     | 1     | 3,Total,70
+            """)
+    void refusesADeclaredTotalThatMayBeASupplier(String header, String rows, int repeatCount, String lastRow)
+            throws IOException {
+        writeFile("_schema.json", "{\"totalsRow\": true}");
+        writeFile("a.csv", header + "\n" + rows.replace('~', '\n').repeat(repeatCount) + lastRow + "\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("may be data");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a,,0.1~b,,0.2~Total,,0.4", "a,2024,1~b,2024,2~Total,2024,3", "a,x,0~b,x,0~Total,,0"})
+    void skipsASmallDeclaredTotal(String lines) throws IOException {
+        writeFile("_schema.json", "{\"totalsRow\": true}");
+        writeFile("a.csv", "name,period,amount\n" + lines.replace('~', '\n') + "\n");
+        assertThat(readRows()).hasSize(2);
     }
 
     @Test

@@ -51,9 +51,9 @@ class KnownTextIssuesTest extends TextTableFixture {
     }
 
     @Test
-    @ExpectedFailure("csv-totals-row-is-data")
-    void skipsSubtotals() throws IOException {
-        writeFile("a.csv", "depot,amount\nLeeds,1\nYork,2\nSubtotal,3\nBath,4\nWells,5\nSubtotal,9\nHull,7\n");
+    @ExpectedFailure("csv-subtotals-read-as-data")
+    void skipsSubtotalsWithoutALabel() throws IOException {
+        writeFile("a.csv", "depot,amount\nLeeds,1\nYork,2\nNorth,3\nBath,4\nWells,5\nSouth,9\nHull,7\n");
         assertThat(formatRows()).isEqualTo("Leeds,1~York,2~Bath,4~Wells,5~Hull,7");
     }
 
