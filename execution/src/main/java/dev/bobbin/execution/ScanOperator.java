@@ -17,6 +17,7 @@ import dev.bobbin.functions.expression.RowSelector;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.Split;
 import java.util.ArrayList;
@@ -55,9 +56,10 @@ public final class ScanOperator {
                 createPruningPredicate(scan, pushedConjuncts, runtimeFilters),
                 yieldHook);
         Catalogs catalogs = task.getEnvironment().getCatalogs();
-        BatchSource rows = catalogs.openWithReadAhead(scan.table(), splits, request)
+        TableHandle table = catalogs.beginScan(task.getSession(), scan.table());
+        BatchSource rows = catalogs.openWithReadAhead(table, splits, request)
                 .orElseGet(() -> Sources.concatenate(
-                        splits.size(), index -> catalogs.openSplit(scan.table(), splits.get(index), request)));
+                        splits.size(), index -> catalogs.openSplit(table, splits.get(index), request)));
         if (fullyPushed) {
             return rows;
         }

@@ -27,6 +27,8 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -42,11 +44,18 @@ import java.util.stream.Collectors;
  */
 public final class FilesCatalog implements Catalog {
     private static final int MAX_CACHED_FILE_COUNT = 500_000;
+    private static final int MAX_CACHED_STATEMENT_COUNT = 10_000;
     /** The cache weight of a table's samples, where one file has weight 1. */
     private static final int TABLE_WEIGHT = 2000;
 
-    /** @param directory relative to the root */
-    record HandlePayload(String directory, FileKind kind, TextOptions options, boolean hasHiddenPath) {}
+    /**
+     * @param directory relative to the root
+     * @param scanStartEpochNanos see {@link TableDirectory}; it is 0 in a plan
+     */
+    record HandlePayload(
+            String directory, FileKind kind, TextOptions options, boolean hasHiddenPath, long scanStartEpochNanos) {}
+
+    private record StatementKey(long startEpochMillis, long randomSeed) {}
 
     private record ListedTable(List<FileEntry> files, TableHandle handle, TableContents contents) {}
 
@@ -60,6 +69,10 @@ public final class FilesCatalog implements Catalog {
             .weigher((String _, ListedTable table) ->
                     TABLE_WEIGHT + table.files().size())
             .build();
+
+    /** The time of each statement's first scan in this process, in nanoseconds since the epoch. */
+    private final Cache<StatementKey, Long> scanStarts =
+            Caffeine.newBuilder().maximumSize(MAX_CACHED_STATEMENT_COUNT).build();
 
     /** @param root an absolute path or a URI, without a trailing slash */
     public FilesCatalog(String name, FileStorage storage, String root, FooterCache footers, MountChecks mountChecks) {
@@ -107,12 +120,33 @@ public final class FilesCatalog implements Catalog {
     }
 
     @Override
+    public TableHandle beginScan(Session session, TableHandle table) {
+        long startEpochNanos = scanStarts.get(
+                new StatementKey(session.startEpochMillis(), session.randomSeed()),
+                _ -> Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS));
+        HandlePayload payload = RecordCodec.decode(table.payload(), HandlePayload.class);
+        return new TableHandle(
+                table.catalog(),
+                table.schema(),
+                table.table(),
+                RecordCodec.encode(new HandlePayload(
+                        payload.directory(),
+                        payload.kind(),
+                        payload.options(),
+                        payload.hasHiddenPath(),
+                        startEpochNanos)));
+    }
+
+    @Override
     public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
         HandlePayload payload = RecordCodec.decode(table.payload(), HandlePayload.class);
         return getFormat(payload.kind())
                 .openSplit(
                         new TableDirectory(
-                                root + "/" + payload.directory(), payload.options(), payload.hasHiddenPath()),
+                                root + "/" + payload.directory(),
+                                payload.options(),
+                                payload.hasHiddenPath(),
+                                payload.scanStartEpochNanos()),
                         split,
                         request);
     }
@@ -178,7 +212,8 @@ public final class FilesCatalog implements Catalog {
                 directory,
                 data.getKey(),
                 declaration.textOptions(),
-                !contents.getHiddenColumns().isEmpty()));
+                !contents.getHiddenColumns().isEmpty(),
+                0));
         ListedTable loaded = new ListedTable(files, new TableHandle(name, schema, table, payload), contents);
         if (!unreadableFiles.hasTransientFailure()) {
             tables.put(directory, loaded);

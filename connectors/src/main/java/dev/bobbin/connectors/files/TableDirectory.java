@@ -2,14 +2,19 @@ package dev.bobbin.connectors.files;
 
 import dev.bobbin.connectors.HiddenColumns;
 import dev.bobbin.connectors.storage.FileEntry;
+import dev.bobbin.connectors.storage.LocalFileVersions;
 import dev.bobbin.connectors.text.TextOptions;
 import dev.bobbin.core.type.Column;
 import java.util.List;
 
-/** A table's directory, with what every node needs to know of its declaration. */
-record TableDirectory(String location, TextOptions options, boolean hasHiddenPath) {
+/**
+ * A table's directory, with what every node needs to know of its declaration.
+ *
+ * @param scanStartEpochNanos see {@link LocalFileVersions#addScanStart}; 0 outside a scan
+ */
+record TableDirectory(String location, TextOptions options, boolean hasHiddenPath, long scanStartEpochNanos) {
     TableDirectory(String location, TextOptions options) {
-        this(location, options, false);
+        this(location, options, false, 0);
     }
 
     /** Adds {@link HiddenColumns#PATH} to each file's partition, unless one of the table's {@code columns} has that name. */
@@ -17,7 +22,8 @@ record TableDirectory(String location, TextOptions options, boolean hasHiddenPat
         return new TableDirectory(
                 location,
                 options,
-                columns.stream().noneMatch(column -> column.name().equals(HiddenColumns.PATH.name())));
+                columns.stream().noneMatch(column -> column.name().equals(HiddenColumns.PATH.name())),
+                scanStartEpochNanos);
     }
 
     List<Column> getHiddenColumns() {
@@ -29,7 +35,8 @@ record TableDirectory(String location, TextOptions options, boolean hasHiddenPat
     }
 
     FileEntry toEntry(DataFile file) {
-        return new FileEntry(location + "/" + file.path(), file.sizeBytes(), file.version());
+        FileEntry entry = new FileEntry(location + "/" + file.path(), file.sizeBytes(), file.version());
+        return scanStartEpochNanos == 0 ? entry : LocalFileVersions.addScanStart(entry, scanStartEpochNanos);
     }
 
     PartitionPath getPartition(FileEntry entry) {

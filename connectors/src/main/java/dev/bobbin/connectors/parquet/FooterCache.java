@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import dev.bobbin.connectors.storage.FileEntry;
 import dev.bobbin.connectors.storage.FileStorage;
 import dev.bobbin.connectors.storage.InputFile;
+import dev.bobbin.connectors.storage.LocalFileVersions;
 
 /** The footers that this process has read, by file version. */
 public final class FooterCache {
@@ -28,7 +29,7 @@ public final class FooterCache {
 
     /** @param importId for an {@code entry} without a version, tells apart the files that have had its location and size */
     public ParquetFooter getFooter(FileStorage storage, FileEntry entry, long importId) {
-        Key key = new Key(entry, importId);
+        Key key = new Key(LocalFileVersions.removeScanStart(entry), importId);
         ParquetFooter cached = footers.getIfPresent(key);
         if (cached != null) {
             return cached;

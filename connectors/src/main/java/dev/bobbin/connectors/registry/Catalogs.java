@@ -7,6 +7,7 @@ import dev.bobbin.connectors.scan.ReadAheadSource;
 import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
@@ -40,6 +41,13 @@ public record Catalogs(SortedMap<String, Catalog> byName) {
             return catalog;
         }
         throw new BobbinException(StandardErrorCode.NOT_SUPPORTED, "Catalog '%s' is read-only".formatted(name));
+    }
+
+    /** See {@link Catalog#beginScan}. */
+    public TableHandle beginScan(Session session, TableHandle table) {
+        return MemoryTable.isMemoryTable(table)
+                ? table
+                : getCatalog(table.catalog()).beginScan(session, table);
     }
 
     /** Reads one split of any table, including a {@link MemoryTable} that no catalog of this node knows. */

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -13,8 +14,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * The {@link FileEntry#version} of local files. That of a listed file includes its status change time, because a replacement can keep
  * the size and the modification time. Another host compares that part only on a network file system, since it may have a copy otherwise.
+ * It also refuses a file whose status has changed since its own first scan for the query, which needs no other host's clock.
  */
-final class LocalFileVersions {
+public final class LocalFileVersions {
     private static final String HOST_TAG =
             "@" + Integer.toHexString(readHostId().hashCode()) + ":";
 
@@ -22,7 +24,26 @@ final class LocalFileVersions {
     private static final ImmutableSet<String> NETWORK_FILE_SYSTEM_TYPES =
             ImmutableSet.of("nfs", "nfs4", "lustre", "ceph", "gpfs");
 
+    private static final char SCAN_START_SEPARATOR = '#';
+
     private LocalFileVersions() {}
+
+    /** Returns {@code file} with a version that any change after {@code startEpochNanos} of this host's clock ends, if it is local. */
+    public static FileEntry addScanStart(FileEntry file, long startEpochNanos) {
+        return LocalStorage.isLocalLocation(file.location())
+                ? new FileEntry(
+                        file.location(), file.sizeBytes(), file.version() + SCAN_START_SEPARATOR + startEpochNanos)
+                : file;
+    }
+
+    /** Reverts {@link #addScanStart}. */
+    public static FileEntry removeScanStart(FileEntry file) {
+        int index = file.version().indexOf(SCAN_START_SEPARATOR);
+        return index >= 0 && LocalStorage.isLocalLocation(file.location())
+                ? new FileEntry(
+                        file.location(), file.sizeBytes(), file.version().substring(0, index))
+                : file;
+    }
 
     static String getVersion(BasicFileAttributes attributes) {
         return Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
@@ -44,6 +65,12 @@ final class LocalFileVersions {
     static boolean hasVersion(
             Path path, BasicFileAttributes attributes, String version, Set<String> sharedFileSystemTypes)
             throws IOException {
+        int index = version.indexOf(SCAN_START_SEPARATOR);
+        if (index >= 0) {
+            String listedVersion = version.substring(0, index);
+            return hasVersion(path, attributes, listedVersion, sharedFileSystemTypes)
+                    && !hasChangedSince(path, listedVersion, Long.parseLong(version.substring(index + 1)));
+        }
         if (!version.contains("@")) {
             return version.isEmpty() || version.equals(getVersion(attributes));
         }
@@ -52,6 +79,14 @@ final class LocalFileVersions {
                         || !(version.contains(HOST_TAG)
                                 || sharedFileSystemTypes.contains(
                                         Files.getFileStore(path).type())));
+    }
+
+    /** The listed status change time, or one in the future, may be that of another clock. */
+    private static boolean hasChangedSince(Path path, String listedVersion, long startEpochNanos) throws IOException {
+        long changeTimeNanos = readChangeTimeNanos(path);
+        return changeTimeNanos > startEpochNanos
+                && !listedVersion.endsWith(":" + changeTimeNanos)
+                && !Instant.EPOCH.plusNanos(changeTimeNanos).isAfter(Instant.now());
     }
 
     /** The host name tells containers apart, and the boot ID hosts of one name. Without them, each process counts as a host. */

@@ -1,14 +1,27 @@
 package dev.bobbin.connectors.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.connectors.Catalog;
+import dev.bobbin.connectors.ScanRequest;
+import dev.bobbin.connectors.Scans;
+import dev.bobbin.connectors.Table;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.stage.Split;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +60,39 @@ class LocalFileVersionsTest {
         rewriteFile("2");
 
         assertThat(hasVersion(file, remoteVersion, Set.of())).isFalse();
+    }
+
+    @Test
+    void anotherHostNoticesAReplacementAfterItsFirstScanOfTheQuery(@TempDir Path root) throws IOException {
+        file = Files.writeString(Files.createDirectories(root.resolve("s/t")).resolve("a.csv"), "n\n1\n");
+        Catalog catalog = Scans.createFilesCatalog(root);
+        Table table = Scans.getTable(catalog, "s", "t");
+        ScanRequest request = ScanRequest.ofColumns(table.getColumns());
+        Split split = changeListingHost(
+                table.listSplits(request.columns(), Expression.TRUE).getFirst());
+        rewriteFile("n\n1\n");
+        Function<Session, List<List<Value>>> scan = session ->
+                Scans.readRows(catalog.openSplit(catalog.beginScan(session, table.getHandle()), split, request));
+        assertThat(scan.apply(Scans.SESSION)).containsExactly(List.of(Value.of(1)));
+
+        // The file system's clock can be one tick behind.
+        FileTime scanTime = FileTime.from(Instant.now());
+        do {
+            rewriteFile("n\n2\n");
+        } while (((FileTime) Files.getAttribute(file, "unix:ctime")).compareTo(scanTime) <= 0);
+
+        assertThatThrownBy(() -> scan.apply(Scans.SESSION)).hasMessageContaining("a.csv changed");
+        assertThat(scan.apply(Session.of("test", null, null, 1))).containsExactly(List.of(Value.of(2)));
+    }
+
+    /** Replaces the first digit of the host's tag in the file's version. */
+    private static Split changeListingHost(Split split) {
+        byte[] payload = new String(split.payload(), ISO_8859_1)
+                .replaceFirst("(\\d{10}@)\\p{XDigit}", "$1x")
+                .getBytes(ISO_8859_1);
+        assertThat(payload).isNotEqualTo(split.payload());
+        System.arraycopy(payload, 0, split.payload(), 0, payload.length);
+        return split;
     }
 
     /** Keeps the modification time, and changes the status change time. */
