@@ -78,7 +78,7 @@ public final class GatewayNode implements AutoCloseable {
         settings.start();
         components.register(settings::close);
         ReportStore reports = new ReportStore(database);
-        components.register(new ReportCollector(reports, clusters)::close);
+        components.register(new ReportCollector(reports, historyBuffer, clusters)::close);
         QueryHistory history = new QueryHistory(
                 new HistoryStore(database),
                 reports,
@@ -105,6 +105,7 @@ public final class GatewayNode implements AutoCloseable {
                         settings,
                         dispatcher,
                         queue,
+                        history,
                         procedures,
                         cancellations,
                         starts,

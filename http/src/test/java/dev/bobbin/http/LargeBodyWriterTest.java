@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ class LargeBodyWriterTest {
         try (HttpServer server = HttpServer.start(configuration, routes, HttpServer.Options.DEFAULT);
                 Socket socket = new Socket()) {
             socket.setReceiveBufferSize(4096);
-            socket.connect(new InetSocketAddress("127.0.0.1", server.getPort()));
+            socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()));
             socket.getOutputStream().write("GET /page HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(UTF_8));
             String status = new String(socket.getInputStream().readNBytes(12), UTF_8);
             checkState(status.equals("HTTP/1.1 200"), "The first page has the status %s", status);

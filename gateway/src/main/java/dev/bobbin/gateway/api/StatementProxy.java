@@ -13,6 +13,7 @@ import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.error.GatewayErrorCode;
+import dev.bobbin.gateway.history.QueryHistory;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.queue.QueuedQuery;
@@ -71,6 +72,7 @@ public final class StatementProxy {
     private final SettingsLoader settings;
     private final Dispatcher dispatcher;
     private final QueryQueue queue;
+    private final QueryHistory history;
     private final ProcedureCalls procedures;
     private final PendingCancellations cancellations;
     private final PendingStarts starts;
@@ -91,6 +93,7 @@ public final class StatementProxy {
             SettingsLoader settings,
             Dispatcher dispatcher,
             QueryQueue queue,
+            QueryHistory history,
             ProcedureCalls procedures,
             PendingCancellations cancellations,
             PendingStarts starts,
@@ -99,6 +102,7 @@ public final class StatementProxy {
         this.settings = settings;
         this.dispatcher = dispatcher;
         this.queue = queue;
+        this.history = history;
         this.procedures = procedures;
         this.cancellations = cancellations;
         this.starts = starts;
@@ -353,10 +357,11 @@ public final class StatementProxy {
         } catch (HttpStatusException e) {
             reply = e.getReply();
         }
-        return reply.status() == HttpStatus.FORBIDDEN_403 || reply.status() == HttpStatus.NOT_FOUND_404
-                ? relay(new StatementResponse(getBaseUri(call), queryId, "FAILED")
-                        .fail(ProcedureCalls.toFailure(reply)))
-                : reply;
+        if (reply.status() != HttpStatus.FORBIDDEN_403 && reply.status() != HttpStatus.NOT_FOUND_404) {
+            return reply;
+        }
+        Failure failure = history.findFailure(queryId, principal::hasAccess).orElse(ProcedureCalls.toFailure(reply));
+        return relay(new StatementResponse(getBaseUri(call), queryId, "FAILED").fail(failure));
     }
 
     private HttpReply attachQueued(HttpCall call, Principal principal) throws InterruptedException {

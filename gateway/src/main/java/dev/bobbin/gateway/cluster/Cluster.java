@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -47,7 +48,7 @@ public final class Cluster implements AutoCloseable {
     public enum State {
         ACTIVE,
         DRAINING,
-        /** It is draining and has no live query and no unread result, so it can be stopped. */
+        /** It is draining and has no live query, no unread result and no report that the history lacks, so it can be stopped. */
         DRAINED
     }
 
@@ -70,6 +71,11 @@ public final class Cluster implements AutoCloseable {
 
     /** Whether the last two listings show the drain, so that the cluster refuses a gateway that has missed it. */
     private volatile boolean drainLogged;
+
+    /** The number of query states that {@code stateListener} has received. */
+    private final AtomicLong listedStateCount = new AtomicLong();
+
+    private volatile long savedStateCount;
 
     // Only the thread of lister accesses these fields.
     private boolean listedDraining;
@@ -159,7 +165,12 @@ public final class Cluster implements AutoCloseable {
         }
         boolean listedSinceDrain =
                 listingRequestEpochMillis > current.drainStartEpochMillis() + DRAIN_PROPAGATION_TIME.toMillis();
-        return listedSinceDrain && drainLogged && listBlockingQueryIds().isEmpty() ? State.DRAINED : State.DRAINING;
+        return listedSinceDrain
+                        && drainLogged
+                        && listBlockingQueryIds().isEmpty()
+                        && savedStateCount == listedStateCount.get()
+                ? State.DRAINED
+                : State.DRAINING;
     }
 
     /** Returns the queries that a drain waits for: the live ones, and those with an unread result. */
@@ -168,6 +179,15 @@ public final class Cluster implements AutoCloseable {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    public long getListedStateCount() {
+        return listedStateCount.get();
+    }
+
+    /** Records that the store has the first {@code stateCount} listed query states, and their reports. */
+    public void recordSavedStates(long stateCount) {
+        savedStateCount = stateCount;
     }
 
     public void recordKill(QueryId queryId) {
@@ -201,6 +221,7 @@ public final class Cluster implements AutoCloseable {
                 states.put(query.queryId(), query.state());
                 if (!query.state().equals(listedStates.get(query.queryId()))) {
                     stateListener.accept(query);
+                    listedStateCount.incrementAndGet();
                 }
                 if (query.isLive()) {
                     live.add(query);

@@ -51,6 +51,11 @@ public final class HistoryBuffer {
         return queries.containsKey(queryId);
     }
 
+    synchronized boolean hasQueryOfCluster(String clusterId) {
+        return queries.keySet().stream()
+                .anyMatch(queryId -> queryId.getClusterId().equals(clusterId));
+    }
+
     /** Removes the states that have not been superseded meanwhile. */
     synchronized void removeSaved(List<QuerySummary> saved) {
         for (QuerySummary query : saved) {

@@ -1,7 +1,9 @@
 package dev.bobbin.gateway.history;
 
+import com.google.common.base.Enums;
 import com.google.common.collect.Lists;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
 import org.slf4j.Logger;
@@ -109,6 +112,29 @@ public final class QueryHistory implements AutoCloseable {
                 .flatMap(List::stream)
                 .filter(query -> query.queryId().equals(queryId))
                 .reduce(Finality::selectLatest);
+    }
+
+    /**
+     * Returns the error of a failed query whose user passes {@code ownerFilter}, or empty while the store is unavailable. The history
+     * keeps only an error's name and message, so one outside {@link StandardErrorCode} gets the number and type of NOT_FOUND.
+     */
+    public Optional<Failure> findFailure(QueryId queryId, Predicate<String> ownerFilter) {
+        QuerySummary query;
+        try {
+            query = find(queryId)
+                    .filter(found -> ownerFilter.test(found.user()))
+                    .orElse(null);
+        } catch (StoreUnavailableException | CorruptRecordException e) {
+            LOG.debug("Cannot read the saved error of query {}", queryId, e);
+            return Optional.empty();
+        }
+        if (query == null || query.errorName() == null || query.errorMessage() == null) {
+            return Optional.empty();
+        }
+        StandardErrorCode code =
+                Enums.getIfPresent(StandardErrorCode.class, query.errorName()).or(StandardErrorCode.NOT_FOUND);
+        return Optional.of(
+                new Failure(query.errorName(), code.getNumber(), code.getType(), false, query.errorMessage(), null));
     }
 
     public Optional<QueryReport> findReport(QueryId queryId) {

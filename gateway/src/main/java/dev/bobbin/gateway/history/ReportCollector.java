@@ -10,6 +10,7 @@ import dev.bobbin.gateway.util.PeriodicTask;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -30,19 +31,29 @@ public final class ReportCollector implements AutoCloseable {
     private static final int BATCH_SIZE = 50;
 
     private final ReportStore store;
+    private final HistoryBuffer buffer;
     private final ClusterRegistry clusters;
     private final PeriodicTask task;
 
-    public ReportCollector(ReportStore store, ClusterRegistry clusters) {
+    public ReportCollector(ReportStore store, HistoryBuffer buffer, ClusterRegistry clusters) {
         this.store = store;
+        this.buffer = buffer;
         this.clusters = clusters;
         task = new PeriodicTask("collect-reports", INTERVAL, this::collectReports).start();
     }
 
     private void collectReports() throws InterruptedException {
         for (Cluster cluster : clusters.getAll()) {
+            // The order of these reads matters: a state is buffered before it is counted, and pending before it leaves
+            // the buffer.
+            long stateCount = cluster.getListedStateCount();
+            boolean hasBufferedQuery = buffer.hasQueryOfCluster(cluster.getId());
+            List<QueryId> pendingIds = store.listPending(cluster.getId(), BATCH_SIZE);
+            if (!hasBufferedQuery && pendingIds.isEmpty()) {
+                cluster.recordSavedStates(stateCount);
+            }
             SortedMap<QueryId, byte[]> reports = new TreeMap<>();
-            for (QueryId queryId : store.listPending(cluster.getId(), BATCH_SIZE)) {
+            for (QueryId queryId : pendingIds) {
                 fetchReport(cluster, queryId).ifPresent(report -> reports.put(queryId, report));
             }
             store.saveReports(reports);
