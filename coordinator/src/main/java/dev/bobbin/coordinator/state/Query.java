@@ -58,7 +58,6 @@ public final class Query {
             long stepsSinceCreationMillis,
             long stepsSinceAdmissionMillis,
             long clientIdleMillis,
-            boolean resultEvictable,
             @Nullable PlanAccepted acceptedPlan,
             @Nullable Admission admission,
             Step step,
@@ -81,7 +80,6 @@ public final class Query {
     private long stepsSinceCreationMillis;
     private long stepsSinceAdmissionMillis;
     private long clientIdleMillis;
-    private boolean resultEvictable;
     private @Nullable PlanAccepted acceptedPlan;
     private @Nullable Admission admission;
     private Step step;
@@ -101,7 +99,6 @@ public final class Query {
                 0,
                 0,
                 0,
-                false,
                 null,
                 null,
                 NO_STEP,
@@ -122,7 +119,6 @@ public final class Query {
         stepsSinceCreationMillis = snapshot.stepsSinceCreationMillis();
         stepsSinceAdmissionMillis = snapshot.stepsSinceAdmissionMillis();
         clientIdleMillis = snapshot.clientIdleMillis();
-        resultEvictable = snapshot.resultEvictable();
         acceptedPlan = snapshot.acceptedPlan();
         admission = snapshot.admission();
         step = snapshot.step();
@@ -390,15 +386,6 @@ public final class Query {
         }
     }
 
-    public boolean isResultEvictable() {
-        return resultEvictable;
-    }
-
-    void markResultEvictable(EntryEffects effects) {
-        resultEvictable = true;
-        effects.queries().add(this);
-    }
-
     void releaseConsumedStage(int stageId, EntryEffects effects) {
         if (stages.get(stageId).isConsumed()) {
             stages.get(stageId).release(effects);
@@ -637,7 +624,6 @@ public final class Query {
                 stepsSinceCreationMillis,
                 stepsSinceAdmissionMillis,
                 clientIdleMillis,
-                resultEvictable,
                 acceptedPlan,
                 admission,
                 step,

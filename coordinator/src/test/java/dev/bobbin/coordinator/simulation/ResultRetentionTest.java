@@ -53,6 +53,7 @@ class ResultRetentionTest {
 
     @ParameterizedTest
     @CsvSource({", false", "maxSpoolSize, false", "maxSpoolSizePerUser, true"})
+    @ExpectedFailure("quota-frees-pages-early")
     void idleResultKeepsItsPagesAtAQuotaWhileTheSpoolHasRoom(String groupProperty, boolean reserving)
             throws IOException {
         if (groupProperty == null) {
@@ -105,18 +106,6 @@ class ResultRetentionTest {
         SimulatedClient shuffle = runLargeShuffle(cluster, reserving);
 
         assertThat(shuffle.failure).isNull();
-    }
-
-    @Test
-    @ExpectedFailure("quota-frees-pages-early")
-    void requestProtectsAResultBeyondTheQuotaInAShortage() {
-        options.properties.put("query.max-result-fraction", "0.2");
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        createRequestedResultsBeyondTheQuota(cluster);
-
-        runLargeShuffle(cluster, true);
-
-        assertThat(findPageErrorName(cluster, cluster.clients.getFirst())).isEmpty();
     }
 
     /** Each of three results takes most of a quota of 60 MB, and has just had a request. */

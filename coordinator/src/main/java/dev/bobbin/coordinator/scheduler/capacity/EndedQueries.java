@@ -6,10 +6,8 @@ import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.Delivery;
-import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.QueryExpired;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
-import dev.bobbin.coordinator.state.LogRecord.ResultMarkedEvictable;
 import dev.bobbin.coordinator.state.LogRecord.ResultReleased;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
@@ -20,11 +18,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Expires ended queries, accounts for their spooled results, and frees idle results while space is short. */
@@ -35,7 +31,7 @@ public final class EndedQueries {
     /** The idle timeout of a result whose last page has been sent. */
     private static final long READ_RESULT_IDLE_MILLIS = 2 * 60_000;
 
-    /** @param resultBytes both replicas of the spooled result, or 0 once its release or its marking as evictable has been proposed */
+    /** @param resultBytes both replicas of the spooled result, or 0 once its release has been proposed */
     private record Retention(Query query, long resultBytes, long lastRequestMillis) {}
 
     private final LeaderContext context;
@@ -46,9 +42,6 @@ public final class EndedQueries {
 
     private final Map<QueryOwner, Long> resultBytesByOwner = new HashMap<>();
 
-    /** The sizes of the results that count against no quota, in the order of their marking or their last later request. */
-    private final SequencedMap<QueryId, Long> evictableBytesByQuery = new LinkedHashMap<>();
-
     public EndedQueries(LeaderContext context, SpoolManager spool) {
         this.context = context;
         this.spool = spool;
@@ -57,23 +50,13 @@ public final class EndedQueries {
     /** Called when the query has ended, and when its result has been released. */
     public void onQueryChanged(Query query) {
         retentions.putIfAbsent(query.getId(), new Retention(query, 0, context.getMillis()));
-        long resultBytes = ClusterState.REPLICA_COUNT * query.sumSavedBytes(StageState::isNeeded);
-        setResultBytes(query, query.isResultEvictable() ? 0 : resultBytes);
-        if (query.isResultEvictable() && resultBytes > 0) {
-            evictableBytesByQuery.put(query.getId(), resultBytes);
-        } else {
-            evictableBytesByQuery.remove(query.getId());
-        }
+        setResultBytes(query, ClusterState.REPLICA_COUNT * query.sumSavedBytes(StageState::isNeeded));
     }
 
     public void recordRequest(QueryId queryId) {
         Retention previous = retentions.get(queryId);
         if (previous != null) {
             retentions.putLast(queryId, new Retention(previous.query(), previous.resultBytes(), context.getMillis()));
-        }
-        Long evictableBytes = evictableBytesByQuery.get(queryId);
-        if (evictableBytes != null) {
-            evictableBytesByQuery.putLast(queryId, evictableBytes);
         }
     }
 
@@ -147,68 +130,30 @@ public final class EndedQueries {
     }
 
     /**
-     * Takes idle results of the owners out of their quotas, until {@code neededBytes} are reached. Their pages stay.
-     *
-     * @return the bytes that no longer count
-     */
-    long markIdleResultsEvictable(Predicate<QueryOwner> owners, long neededBytes) {
-        return logIdleResults(owners, neededBytes, ResultMarkedEvictable::new);
-    }
-
-    /**
-     * Frees evictable results and then idle ones, until {@code neededBytes} are freed.
+     * Frees idle results of the owners, the longest idle first, until {@code neededBytes} are freed.
      *
      * @return the bytes freed
      */
-    long releaseResults(long neededBytes) {
-        long freedBytes = releaseEvictableResults(neededBytes);
-        return freedBytes + logIdleResults(_ -> true, neededBytes - freedBytes, this::createEviction);
-    }
-
-    /** Requests do not protect these results, or their user could hold the whole spool. Returns the bytes freed. */
-    long releaseEvictableResults(long neededBytes) {
+    long releaseIdleResults(Predicate<QueryOwner> owners, long neededBytes) {
         long freedBytes = 0;
-        while (freedBytes < neededBytes && hasEvictableResults()) {
-            Map.Entry<QueryId, Long> result = evictableBytesByQuery.pollFirstEntry();
-            context.getLog().append(createEviction(result.getKey()));
-            freedBytes += result.getValue();
-        }
-        return freedBytes;
-    }
-
-    boolean hasEvictableResults() {
-        return !evictableBytesByQuery.isEmpty();
-    }
-
-    /** Appends a record for idle results of the owners, the longest idle first, up to {@code neededBytes}. Returns their size. */
-    private long logIdleResults(
-            Predicate<QueryOwner> owners, long neededBytes, Function<QueryId, LogRecord> recordFactory) {
-        long totalBytes = 0;
         for (Retention retention : listIdle(READ_RESULT_IDLE_MILLIS)) {
             Query query = retention.query();
             long idleMillis = context.getMillis() - retention.lastRequestMillis();
-            if (totalBytes < neededBytes
+            if (freedBytes < neededBytes
                     && retention.resultBytes() > 0
                     && (query.getDelivery().fullyRead()
                             || (idleMillis >= UNREAD_RESULT_IDLE_MILLIS && !query.isDetached()))
                     && owners.test(QueryOwner.of(query))) {
-                context.getLog().append(recordFactory.apply(query.getId()));
-                setResultBytes(query, 0);
-                totalBytes += retention.resultBytes();
-            }
-        }
-        return totalBytes;
-    }
-
-    private ResultReleased createEviction(QueryId queryId) {
-        long idleMillis = context.getMillis()
-                - Objects.requireNonNull(retentions.get(queryId)).lastRequestMillis();
-        return new ResultReleased(
-                queryId,
-                Failure.of(
+                Failure reason = Failure.of(
                         CoordinatorErrorCode.RESULT_EVICTED,
                         "The result of query %s was freed after %d s without a request, because spool space was short"
-                                .formatted(queryId, idleMillis / 1000)));
+                                .formatted(query.getId(), idleMillis / 1000));
+                context.getLog().append(new ResultReleased(query.getId(), reason));
+                setResultBytes(query, 0);
+                freedBytes += retention.resultBytes();
+            }
+        }
+        return freedBytes;
     }
 
     private List<Retention> listIdle(long minIdleMillis) {
@@ -230,7 +175,6 @@ public final class EndedQueries {
     private void forgetQuery(Query query) {
         setResultBytes(query, 0);
         retentions.remove(query.getId());
-        evictableBytesByQuery.remove(query.getId());
         if (!query.getStages().isEmpty()) {
             spool.endQuery(query.getId());
         }

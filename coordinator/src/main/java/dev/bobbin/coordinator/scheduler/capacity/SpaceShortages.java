@@ -31,9 +31,6 @@ public final class SpaceShortages {
     /** No query fails before this time, because space that was freed may not be reported yet. */
     private long nextFailureMillis = Long.MIN_VALUE;
 
-    /** No result is freed for headroom before this time, for the same reason. */
-    private long nextEvictionMillis = Long.MIN_VALUE;
-
     public SpaceShortages(
             LeaderContext context, LiveQueries queries, SpoolCapacity capacity, EndedQueries endedQueries) {
         this.context = context;
@@ -60,22 +57,11 @@ public final class SpaceShortages {
         }
     }
 
-    /**
-     * Releases consumed stages and evictable results while less than {@code MIN_FREE_FRACTION} of the spool is free, so that no write or
-     * repair waits for that.
-     */
+    /** Releases consumed stages while less than {@code MIN_FREE_FRACTION} of the spool is free, so that no write waits for that. */
     public void restoreHeadroom() {
         long minFreeBytes = (long) (MIN_FREE_FRACTION * capacity.getCapacityBytes());
         if (capacity.isFull(minFreeBytes)) {
             releaseConsumedStages(minFreeBytes - capacity.getFreeBytes());
-        }
-        if (endedQueries.hasEvictableResults() && context.getMillis() >= nextEvictionMillis) {
-
-            long neededBytes = minFreeBytes + capacity.getOutstandingBytes();
-            if (capacity.isFull(neededBytes)) {
-                recordFreedSpace(endedQueries.releaseEvictableResults(neededBytes - capacity.getFreeBytes()));
-                nextEvictionMillis = context.getMillis() + SpoolCapacity.MAX_DELETION_MILLIS;
-            }
         }
     }
 
@@ -122,7 +108,7 @@ public final class SpaceShortages {
     /** After the timeout, fails the query that is furthest over its reservation, or else the one that waits. */
     private void resolveShortage(QueryRun waiting, long startMillis) {
         long remainingBytes = capacity.estimatePeakBytes(waiting) - SpoolCapacity.getNeededBytes(waiting);
-        long freedBytes = endedQueries.releaseResults(Math.max(remainingBytes, getMinUsefulBytes()));
+        long freedBytes = endedQueries.releaseIdleResults(_ -> true, Math.max(remainingBytes, getMinUsefulBytes()));
         recordFreedSpace(freedBytes);
         if (context.getMillis()
                 < Math.max(

@@ -40,7 +40,7 @@ public final class SpoolQuotas {
         resultQuota = new ResultQuota(context, queries, endedQueries, capacity);
     }
 
-    /** Fails the largest running query of each quota that is exceeded even without its idle results. */
+    /** Fails the largest running query of each quota that is still exceeded after its idle results are freed. */
     public void enforceQuotas() {
         List.copyOf(queries.getRunning()).forEach(run -> resultQuota.checkResult(run, 0));
         for (Quota quota : queries.getRunning().stream()
@@ -87,7 +87,7 @@ public final class SpoolQuotas {
 
     private void enforceQuota(Quota quota, QueryRun victim, long unloggedBytes) {
         long excessBytes = getUsedBytes(quota) + unloggedBytes - quota.limitBytes();
-        if (excessBytes > 0 && endedQueries.markIdleResultsEvictable(quota::covers, excessBytes) < excessBytes) {
+        if (excessBytes > 0 && endedQueries.releaseIdleResults(quota::covers, excessBytes) < excessBytes) {
             context.failQuery(
                     victim.getId(),
                     CoordinatorErrorCode.EXCEEDED_SPOOL_LIMIT,
