@@ -16,6 +16,9 @@ final class JdbcTables {
     /** Insufficient privilege, read-only transaction. */
     private static final Pattern READ_ONLY_STATE = Pattern.compile("42501|25006");
 
+    /** SQLite has error codes instead of states. */
+    private static final int SQLITE_READONLY = 8;
+
     private final JdbcDatabase database;
     private volatile boolean typeColumnExists;
 
@@ -37,7 +40,8 @@ final class JdbcTables {
             createTable(SCHEMAS, SCHEMAS_DEFINITION);
         } catch (UncheckedSQLException e) {
             // A reader can load the catalog's tables without this one.
-            if (!JdbcDatabase.hasState(e, READ_ONLY_STATE)) {
+            if (!JdbcDatabase.hasState(e, READ_ONLY_STATE)
+                    && !(e.getCause() instanceof SQLException cause && cause.getErrorCode() == SQLITE_READONLY)) {
                 throw e;
             }
         }

@@ -108,6 +108,14 @@ class JdbcPointerStoreTest {
     }
 
     @Test
+    void readsAReadOnlyDatabaseWithoutTheTableOfSchemas() throws SQLException {
+        executeSql("DROP TABLE iceberg_namespace_properties");
+        uri = uri.replace("jdbc:sqlite:", "jdbc:sqlite:file:") + "?mode=ro";
+
+        assertThat(connectStore().findPointer(TABLE.name())).contains(TABLE);
+    }
+
+    @Test
     void createsTheTableThatAKilledCreatorHasOmitted() throws SQLException {
         executeSql("DROP TABLE iceberg_namespace_properties");
 
