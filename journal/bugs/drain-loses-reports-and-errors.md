@@ -8,6 +8,8 @@
 - **Fix:** A cluster is `DRAINED` only once the store has every listed state and its report. `attach_query` takes the error from the history
   if the cluster has forgotten the query. Waiting for unread errors instead would have held a drain for 24 hours after each canceled
   detached query.
+- **Second fix:** An independent tester of the fix got NOT_FOUND during an outage of the store. That is now QUERY_OUTCOME_UNKNOWN, as
+  `StoreFailureTest.anAttachmentWithoutTheHistoryReportsAnUnknownOutcome` shows.
 - **Cost:** A drain takes about a second longer, and waits while the store is down. The history has no error numbers or types, so an error
   that Trino does not define gets those of NOT_FOUND beside its own name and message.
 - **Test:** `GatewayDrainTest.drainWaitsUntilTheHistoryHasEveryReport` and `attachmentGivesTheErrorOfAQueryOfAnEmptiedCluster`. The tester's

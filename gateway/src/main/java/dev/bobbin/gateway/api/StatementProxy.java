@@ -360,7 +360,10 @@ public final class StatementProxy {
         if (reply.status() != HttpStatus.FORBIDDEN_403 && reply.status() != HttpStatus.NOT_FOUND_404) {
             return reply;
         }
-        Failure failure = history.findFailure(queryId, principal::hasAccess).orElse(ProcedureCalls.toFailure(reply));
+        Failure refusal = ProcedureCalls.toFailure(reply);
+        Failure failure = reply.status() == HttpStatus.NOT_FOUND_404
+                ? history.findFailure(queryId, principal::hasAccess).orElse(refusal)
+                : refusal;
         return relay(new StatementResponse(getBaseUri(call), queryId, "FAILED").fail(failure));
     }
 

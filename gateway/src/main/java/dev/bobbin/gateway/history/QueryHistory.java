@@ -115,7 +115,7 @@ public final class QueryHistory implements AutoCloseable {
     }
 
     /**
-     * Returns the error of a failed query whose user passes {@code ownerFilter}, or empty while the store is unavailable. The history
+     * Returns the error of a failed query whose user passes {@code ownerFilter}, or QUERY_OUTCOME_UNKNOWN without the store. The history
      * keeps only an error's name and message, so one outside {@link StandardErrorCode} gets the number and type of NOT_FOUND.
      */
     public Optional<Failure> findFailure(QueryId queryId, Predicate<String> ownerFilter) {
@@ -126,7 +126,9 @@ public final class QueryHistory implements AutoCloseable {
                     .orElse(null);
         } catch (StoreUnavailableException | CorruptRecordException e) {
             LOG.debug("Cannot read the saved error of query {}", queryId, e);
-            return Optional.empty();
+            return Optional.of(Failure.of(
+                    GatewayErrorCode.QUERY_OUTCOME_UNKNOWN,
+                    "No cluster has query %s, and its history entry cannot be read".formatted(queryId)));
         }
         if (query == null || query.errorName() == null || query.errorMessage() == null) {
             return Optional.empty();

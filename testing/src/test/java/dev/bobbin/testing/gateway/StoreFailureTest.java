@@ -48,6 +48,18 @@ class StoreFailureTest {
     }
 
     @Test
+    void anAttachmentWithoutTheHistoryReportsAnUnknownOutcome() throws SQLException {
+        RawClient client = deployment.startReadyGateway("gateway");
+        String queryId = RawClient.getId(client.finish(client.post("fail")));
+        deployment.clusters.getFirst().queries.clear();
+        executeInStore("ALTER TABLE query_history RENAME TO unreadable");
+
+        JsonNode response = client.finish(client.post("CALL system.runtime.attach_query('%s')".formatted(queryId)));
+
+        assertThat(RawClient.getErrorName(response)).isEqualTo("QUERY_OUTCOME_UNKNOWN");
+    }
+
+    @Test
     void aGatewayRepairsASharedFile() throws IOException {
         Files.writeString(directory.resolve("store/store.sqlite"), "corrupt".repeat(1000));
         RawClient client = deployment.startGateway("gateway");
