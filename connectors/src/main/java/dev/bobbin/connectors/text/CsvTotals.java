@@ -6,6 +6,7 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.thread.ThreadControl;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** Recognizes the row of sums that a spreadsheet has below its data, and those below groups of its rows. */
 final class CsvTotals {
     private static final Pattern LABEL = Pattern.compile("((grand )?totals?|sum):?", Pattern.CASE_INSENSITIVE);
+
+    /** The default label of the margins of a pivot table in pandas. */
+    private static final String MARGINS_LABEL = "All";
+
+    private static final Pattern SCIENTIFIC_NUMBER = Pattern.compile("([^eE]+)[eE]([+-]?\\d{1,3})");
+
+    /** The share of a total that rounding may explain in {@link #resemblesTotals}. */
+    private static final double MAX_RELATIVE_ERROR = 0.02;
 
     private static final Pattern SUBTOTAL_WORD = Pattern.compile("\\bsub[- ]?totals?\\b", Pattern.CASE_INSENSITIVE);
 
@@ -45,7 +54,8 @@ final class CsvTotals {
         if (rows.stream().anyMatch(row -> hasWord(row, TOTAL_WORD))) {
             rejectSubtotals(delimiter, dataOffset);
         }
-        if (rows.isEmpty() || (!isDeclared() && rows.stream().noneMatch(this::hasLabel))) {
+        if (rows.isEmpty()
+                || (!isDeclared() && rows.stream().noneMatch(this::hasLabel) && !endsWithUniqueLabel(rows))) {
             return OptionalLong.empty();
         }
         hasRepeatedLabel = rows.stream().filter(this::hasLabel).count() > 1;
@@ -63,7 +73,7 @@ final class CsvTotals {
         }
         Cells lastRow = rows.getLast();
         boolean isTotalsRow = hasLabel(lastRow) && hasSum(lastRow);
-        if (!isDeclared() && isTotalsRow) {
+        if (!isDeclared() && (isTotalsRow || resemblesTotals(rows))) {
             throw createError(
                     lastRow,
                     "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them");
@@ -79,6 +89,77 @@ final class CsvTotals {
                     "the last row may be data whose number resembles a sum; set totalsRow to false in %s and filter the totals in the query");
         }
         return isTotalsRow ? OptionalLong.of(lastRow.offset()) : OptionalLong.empty();
+    }
+
+    /**
+     * Returns whether the last of {@code rows} may hold totals with a unit, another label or fewer digits. That is weaker evidence, so each
+     * of its numbers must be a sum or a constant of its column.
+     */
+    private boolean resemblesTotals(List<Cells> rows) {
+        Cells row = rows.getLast();
+        return endsWithUniqueLabel(rows)
+                && listNumberIndexes(row).allMatch(index -> isRoundedSum(row, index) || isConstantColumn(rows, index))
+                && listNumberIndexes(row)
+                        .anyMatch(index -> isRoundedSum(row, index)
+                                && sums[index] != 0
+                                && nonzeroCounts[index] > 1
+                                && !mayBeThirdRowNumber(row, index)
+                                && !mayBeBitMask(row, index));
+    }
+
+    /** Returns whether only the last of {@code rows} has a label, and its other texts do not distinguish it from the rows above. */
+    private boolean endsWithUniqueLabel(List<Cells> rows) {
+        List<String> values = listValues(rows.getLast());
+        return values.stream().anyMatch(CsvTotals::isAnyLabel)
+                && rows.stream()
+                                .filter(row -> listValues(row).stream().anyMatch(CsvTotals::isAnyLabel))
+                                .count()
+                        == 1
+                && IntStream.range(0, values.size())
+                        .filter(index -> isText(values.get(index)) && !isAnyLabel(values.get(index)))
+                        .allMatch(index -> isConstantColumn(rows, index));
+    }
+
+    private static boolean isAnyLabel(String text) {
+        return text.equals(MARGINS_LABEL) || LABEL.matcher(text).matches();
+    }
+
+    private static boolean isText(String value) {
+        return value.chars().anyMatch(Character::isLetter) && parseNumber(value) == null;
+    }
+
+    private boolean isConstantColumn(List<Cells> rows, int index) {
+        return rows.stream()
+                        .map(row -> getValue(row, index))
+                        .filter(text -> !text.isEmpty())
+                        .distinct()
+                        .count()
+                == 1;
+    }
+
+    /** A table of the flags 1, 2 and 4 can end with {@code All,7}. */
+    private boolean mayBeBitMask(Cells row, int index) {
+        return listValues(row).contains(MARGINS_LABEL) && sums[index] == Math.pow(2, (double) nonzeroCounts[index]) - 1;
+    }
+
+    /** Unlike {@link #equalsSum}, it accepts a total that is rounded to an integer or to the digits of a mantissa. */
+    private boolean isRoundedSum(Cells row, int index) {
+        String text = getValue(row, index);
+        Double total = parseNumber(text);
+        if (total == null) {
+            return false;
+        }
+        Matcher scientific = SCIENTIFIC_NUMBER.matcher(text);
+        double unit = scientific.matches()
+                ? getLastDigitValue(scientific.group(1)) * Math.pow(10, Integer.parseInt(scientific.group(2)))
+                : getLastDigitValue(text);
+        double error = Math.abs(total - sums[index]);
+        return error <= Math.abs(total) * MAX_RELATIVE_ERROR && (error <= unit / 2 || equalsSum(row, index));
+    }
+
+    private static double getLastDigitValue(String number) {
+        double unit = getRoundingUnit(number);
+        return unit == 0 ? 1 : unit;
     }
 
     /** Returns whether no later one of {@code rows} has a number below a sum of {@code row}, as in a footer. */
@@ -185,9 +266,7 @@ final class CsvTotals {
 
     /** Returns whether {@code row} has a label such as "Total". Without a declaration, that must be its only text. */
     private boolean hasLabel(Cells row) {
-        List<String> texts = listValues(row).stream()
-                .filter(text -> text.chars().anyMatch(Character::isLetter) && parseNumber(text) == null)
-                .toList();
+        List<String> texts = listValues(row).stream().filter(CsvTotals::isText).toList();
         return (isDeclared() || texts.size() == 1) && texts.stream().anyMatch(LABEL.asMatchPredicate());
     }
 

@@ -56,6 +56,40 @@ class CsvTotalsTest extends TextTableFixture {
         assertThat(formatRows()).isEqualTo(lines);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,currency,amount~a,EUR,10~b,EUR,20~Total,EUR,30",
+                "name,currency,year,amount~a,EUR,2024,0.33~b,EUR,2024,0.33~Total,EUR,2024,0.67",
+                "region,name,amount~x,a,10~y,b,20~Total,Total,30",
+                "name,amount~a,10~b,20~All,30",
+                "name,amount~a,10.25~b,20.5~Total,31",
+                "name,amount~a,66790123456~b,66791234567~Total,1.3358E+11"
+            })
+    void refusesTotalsWithAUnitAnotherLabelOrFewerDigits(String lines) throws IOException {
+        writeFile("a.csv", lines.replace('~', '\n') + "\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("the last row may hold the totals");
+
+        writeFile("_schema.json", "{\"totalsRow\": false}");
+        assertThat(readRows()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "permission,mask~Read,1~Write,2~Execute,4~All,7",
+                "id,name,kind~0,BP,supplier~1,Eni,supplier~2,Esso,supplier~3,Total,supplier",
+                "audience,views~All,10~Staff,5~Guests,15~All,30",
+                "audience,views,clicks~Staff,10,1~Guests,5,1~Bots,15,1~All,30,9",
+                "name,currency,count,amount~BP,EUR,2,100~Eni,EUR,2,250~Esso,EUR,1,30~Total,EUR,5,70",
+                "name,amount~BP,0.25~Eni,0.25~Esso,0.25~Total,1",
+                "name,amount~BP,30000~Eni,20000~Esso,25000~Total,1e+05"
+            })
+    void readsALastRowThatOnlyResemblesTotals(String lines) throws IOException {
+        writeFile("a.csv", lines.replace('~', '\n') + "\n");
+        assertThat(readRows()).hasSize(4);
+    }
+
     @Test
     void refusesTheSubtotalsOfLargeGroups() throws IOException {
         writeFile("a.csv", "name,amount\n" + ("Ann,2\n".repeat(500) + "Total,1000\n").repeat(2));

@@ -58,6 +58,13 @@ class KnownTextIssuesTest extends TextTableFixture {
     }
 
     @Test
+    @ExpectedFailure("csv-totals-variants-read-as-data")
+    void skipsTotalsBesideATextThatDiffersFromItsColumn() throws IOException {
+        writeFile("a.csv", "name,note,amount\nAnn,rent,10\nBob,food,20\nTotal,EUR,30\n");
+        assertThat(readRows()).hasSize(2);
+    }
+
+    @Test
     @ExpectedFailure("csv-first-row-becomes-header")
     void readsAFirstRowOfWordsAndYearsAsData() throws IOException {
         writeFile("a.csv", "Leeds,2019,2020\nYork,870,905\nBath,3400,3512\n");
