@@ -18,9 +18,11 @@
 
 - **Failed attempts:** The first version refused 12 of the last row's histories, whose reuse began before the table had a mapping.
   `ALTER TABLE` now records such a reuse too (`MappedName.recordUnmappedReuse`).
-- **Not covered:** A reuse goes unnoticed if another engine has removed the earlier schemas from the table. That was not run. See also
+- **Not covered:** See [removed-schemas-hide-name-reuse](removed-schemas-hide-name-reuse.md) and
   [moved-name-outlives-its-column](moved-name-outlives-its-column.md).
 - **Cost:** Of the last column's refusals, 0, 4, 16 and 2 were read correctly before. A table with a reused name has its manifests parsed once
   more, and always with metrics. The schemas of a table with a mapping are compared for each statement. Not timed.
 - **Test:** `SchemaHistoryTest.readsAnImportAfterAnotherEngineHasReusedAName`, `readsUndatedFilesByTheirMetricsAndNames`,
   `readsSwappedNamesByTheSizesOfTheirColumns` and `ignoresTheMetricsOfAFieldThatKeepsAReusedNameWithoutAMove`.
+  `readsAnUndatedFileAfterBobbinReusedANameBeforeTheFirstImport` fails without `recordUnmappedReuse`.
+  `readsAnUndatedFileWithoutMetricsAfterAReuse` shows the refusal, and is expected to fail.

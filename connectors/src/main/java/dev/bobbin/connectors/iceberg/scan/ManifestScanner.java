@@ -107,6 +107,7 @@ public final class ManifestScanner {
                 .filter(FilterRelaxation.ignoreColumns(filter, getColumnsWithUnreliableMetrics()));
         try (CloseableIterable<FileScanTask> tasks = (includesStatistics
                                 || !descriptor.reusedNames().isEmpty()
+                                || descriptor.mayHideReusedNames()
                         ? scan.includeColumnStats()
                         : scan)
                 .planFiles()) {
@@ -160,6 +161,10 @@ public final class ManifestScanner {
                         .distinct()
                         .toList()
                 : names.reusedNames();
+    }
+
+    ColumnSizes getColumnSizes(DataFile file) {
+        return descriptor.mayHideReusedNames() ? ColumnSizes.of(file) : ColumnSizes.NONE;
     }
 
     SortedMap<Integer, Long> sumFieldSizes(DataFile file) {

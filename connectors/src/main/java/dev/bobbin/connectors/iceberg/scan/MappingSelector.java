@@ -1,7 +1,10 @@
 package dev.bobbin.connectors.iceberg.scan;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.connectors.parquet.ParquetField;
 import dev.bobbin.connectors.parquet.ParquetFooter;
@@ -42,9 +45,7 @@ record MappingSelector(
 
     /** The recorded moves of a name decide, unless another engine may have changed it too, or the metrics contradict them. */
     List<MappedFields> selectMappings() {
-        if (snapshot.reusedNames().isEmpty()
-                || footer.schema().fields().stream()
-                        .allMatch(field -> field.header().id() != ParquetField.NO_ID)) {
+        if (snapshot.reusedNames().isEmpty() || hasFieldIds()) {
             return listMappings(List.of());
         }
         Set<ImportedName> unrecordedNames =
@@ -57,6 +58,56 @@ record MappingSelector(
         return unrestricted.getKey().missingFieldCount() < expected.getKey().missingFieldCount()
                 ? unrestricted.getValue()
                 : expected.getValue();
+    }
+
+    /**
+     * Returns the leaf fields of a reuse that no schema shows any more: a field lacks the column that its metrics describe, and {@code
+     * mapping} gives a column of that size to a field without such metrics. Columns of equal size cannot be told apart, so all count.
+     */
+    Set<Integer> findContradictedFieldIds(MappedFields mapping) {
+        ColumnSizes metrics = split.columnSizes();
+        if (metrics.fieldIds().isEmpty() || hasFieldIds()) {
+            return Set.of();
+        }
+        SetMultimap<Long, Integer> mappedIdsBySize = indexLeavesBySize(mapping);
+        SetMultimap<Long, Integer> missingIdsBySize = LinkedHashMultimap.create();
+        Set<Integer> confirmedIds = new HashSet<>();
+        split.namesAtImport().forEach(name -> confirmedIds.add(name.fieldId()));
+        for (int index = 0; index < metrics.fieldIds().size(); index++) {
+            long sizeBytes = metrics.sizes().get(index);
+            Set<Integer> measuredIds = snapshot.nameHistory()
+                    .findMeasuredFieldIds(metrics.fieldIds().get(index), split.sequenceNumber());
+            Set<Integer> matchingIds = Sets.intersection(measuredIds, mappedIdsBySize.get(sizeBytes));
+            confirmedIds.addAll(matchingIds);
+            if (matchingIds.isEmpty()) {
+                missingIdsBySize.putAll(sizeBytes, measuredIds);
+            }
+        }
+        Set<Integer> contradictedIds = new HashSet<>();
+        for (long sizeBytes : missingIdsBySize.keySet()) {
+            if (!confirmedIds.containsAll(mappedIdsBySize.get(sizeBytes))) {
+                contradictedIds.addAll(missingIdsBySize.get(sizeBytes));
+                contradictedIds.addAll(mappedIdsBySize.get(sizeBytes));
+            }
+        }
+        return contradictedIds;
+    }
+
+    private SetMultimap<Long, Integer> indexLeavesBySize(MappedFields mapping) {
+        ListMultimap<Integer, ParquetField> columns = ArrayListMultimap.create();
+        collectColumns(footer.schema(), mapping, columns);
+        SetMultimap<Long, Integer> idsBySize = LinkedHashMultimap.create();
+        columns.forEach((id, column) -> {
+            if (column instanceof ParquetField.Primitive) {
+                idsBySize.put(sumSizeBytes(column), id);
+            }
+        });
+        return idsBySize;
+    }
+
+    private boolean hasFieldIds() {
+        return footer.schema().fields().stream()
+                .allMatch(field -> field.header().id() != ParquetField.NO_ID);
     }
 
     /** Returns those with the fewest conflicts among the recorded mappings and those with the possible names of each schema. */

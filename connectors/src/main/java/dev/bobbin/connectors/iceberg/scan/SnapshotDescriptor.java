@@ -12,6 +12,7 @@ import dev.bobbin.connectors.parquet.ParquetFooter;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
@@ -40,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotJson null if the table has no snapshot
  * @param schemaJson the schema with which the snapshot is read
  * @param otherFieldsJson the primitive fields that only other schemas have, which partitions and equality deletes may use
+ * @param mayHideReusedNames whether the table has a name mapping and has lost schemas, so that {@code reusedNames} may be incomplete
  */
 public record SnapshotDescriptor(
         @Nullable String snapshotJson,
@@ -49,6 +52,7 @@ public record SnapshotDescriptor(
         @Nullable String nameMappingJson,
         NameHistory nameHistory,
         ReusedNames reusedNames,
+        boolean mayHideReusedNames,
         List<SnapshotNames> snapshotNames) {
     public static SnapshotDescriptor ofCurrent(TableMetadata table) {
         return of(table, table.currentSnapshot(), table.schema());
@@ -78,7 +82,15 @@ public record SnapshotDescriptor(
                 table.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
                 history,
                 reusedNames,
+                table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING) && hasRemovedSchemas(table),
                 SnapshotNames.listAll(table, history, reusedNames));
+    }
+
+    /** Schema IDs are consecutive from 0, and some schema has introduced the last field ID. */
+    private static boolean hasRemovedSchemas(TableMetadata table) {
+        List<Schema> schemas = table.schemas();
+        return schemas.stream().anyMatch(schema -> schema.schemaId() >= schemas.size())
+                || schemas.stream().allMatch(schema -> schema.highestFieldId() < table.lastColumnId());
     }
 
     /** Returns whether {@link ManifestScanner#hasReliableMetrics} can be false. */
@@ -122,18 +134,26 @@ public record SnapshotDescriptor(
         if (nameMappingJson == null) {
             return new FieldBinder(footer.schema(), null, partitionValues, split.lineage())::bind;
         }
-        List<FieldBinder> binders = new MappingSelector(
-                        this, NameMappingParser.fromJson(nameMappingJson).asMappedFields(), footer, split)
-                .selectMappings().stream()
-                        .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
-                        .toList();
+        MappingSelector selector = new MappingSelector(
+                this, NameMappingParser.fromJson(nameMappingJson).asMappedFields(), footer, split);
+        List<MappedFields> mappings = selector.selectMappings();
+        Set<Integer> contradictedIds = new HashSet<>();
+        mappings.forEach(mapping -> contradictedIds.addAll(selector.findContradictedFieldIds(mapping)));
+        List<FieldBinder> binders = mappings.stream()
+                .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
+                .toList();
         return field -> {
-            if (binders.size() > 1
-                    && binders.stream()
-                                    .map(binder -> tryBindField(binder, field))
-                                    .distinct()
-                                    .count()
-                            > 1) {
+            boolean isContradicted = !contradictedIds.isEmpty()
+                    && !Collections.disjoint(
+                            contradictedIds,
+                            TypeUtil.indexById(Types.StructType.of(field)).keySet());
+            if (isContradicted
+                    || (binders.size() > 1
+                            && binders.stream()
+                                            .map(binder -> tryBindField(binder, field))
+                                            .distinct()
+                                            .count()
+                                    > 1)) {
                 throw new BobbinException(
                         ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
                         ("Column '%s' is ambiguous in %s: another engine has given a reused column name to another column,"

@@ -46,6 +46,7 @@ final class SplitPlanner {
                     .forEach(ends::add);
         }
         SortedMap<Integer, Long> fieldSizes = manifests.sumFieldSizes(file);
+        ColumnSizes columnSizes = manifests.getColumnSizes(file);
         List<IcebergSplit> splits = new ArrayList<>();
         for (long end : ends) {
             splits.add(new IcebergSplit(
@@ -54,6 +55,7 @@ final class SplitPlanner {
                     manifests.getSequenceNumber(file),
                     manifests.listNamesAtImport(file),
                     fieldSizes,
+                    columnSizes,
                     splits.isEmpty() ? 0 : splits.getLast().end(),
                     end,
                     partitionValues,

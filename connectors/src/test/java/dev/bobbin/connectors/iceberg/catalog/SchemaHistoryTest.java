@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
@@ -324,6 +325,62 @@ class SchemaHistoryTest extends SharedTableFixture {
         expireAsOtherEngine();
         assertThatThrownBy(() -> readValues("name")).hasMessageContaining("is ambiguous");
         assertThat(readIds(getTable())).containsExactly(1L);
+    }
+
+    @Test
+    @ExpectedFailure("foreign-name-reuse-misreads-imports")
+    void readsAnUndatedFileWithoutMetricsAfterAReuse() throws IOException {
+        importFirstFile();
+        reuseNameAsOtherEngine();
+        removeImportSchemas();
+
+        assertThatCode(() -> assertThat(readValues("title")).containsExactly(Value.of("a")))
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void refusesTheColumnsOfAReuseWhoseSchemasWereRemoved(int formatVersion) throws IOException {
+        createTableWithMetrics(formatVersion);
+        reuseNameAsOtherEngine();
+        removeEarlierSchemas();
+
+        assertThatThrownBy(() -> readValues("title")).hasMessageContaining("is ambiguous");
+        assertThatThrownBy(() -> readValues("name")).hasMessageContaining("is ambiguous");
+        assertThat(readIds(getTable())).containsExactly(1L);
+    }
+
+    @Test
+    void readsALaterImportOfAReuseWhoseSchemasWereRemoved() throws IOException {
+        setNameMapping();
+        reuseNameAsOtherEngine();
+        importFile("SELECT 1 AS id, 'a' AS name, 'b' AS title", List.of(1, 3));
+        removeEarlierSchemas();
+
+        assertThat(readValues("name")).containsExactly(Value.of("a"));
+        assertThat(readValues("title")).containsExactly(Value.of("b"));
+    }
+
+    @Test
+    void readsMetricsByTheMappingAfterTheSchemasOfAMoveWereRemoved() throws IOException {
+        createTableWithMetrics(2);
+        alter(new TableAlteration.RenameColumn(List.of("name"), "title", false));
+        addColumn("name");
+        importFile("SELECT 2 AS id, 'b' AS name", List.of(1, 2));
+        removeEarlierSchemas();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.NULL);
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"));
+    }
+
+    @Test
+    @ExpectedFailure("removed-schemas-hide-name-reuse")
+    void readsAFileWithoutMetricsAfterTheSchemasOfAReuseWereRemoved() throws IOException {
+        importFirstFile();
+        reuseNameAsOtherEngine();
+        removeEarlierSchemas();
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"));
     }
 
     @Test
@@ -695,6 +752,20 @@ class SchemaHistoryTest extends SharedTableFixture {
     private void removeImportSchemas() {
         table.rewriteManifests().clusterBy(_ -> 0).commit();
         expireAsOtherEngine();
+    }
+
+    private void reuseNameAsOtherEngine() {
+        table.updateSchema().renameColumn("Name", "title").commit();
+        table.updateSchema().addColumn("Name", Types.StringType.get()).commit();
+    }
+
+    private void removeEarlierSchemas() {
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanExpiredMetadata(true)
+                .commit();
+        assertThat(table.schemas()).hasSize(1);
     }
 
     private void addColumn(String name) {
