@@ -54,7 +54,7 @@ public record DeletionGuard(Metastore metastore, FileStorage storage, PeerCatalo
     private static final Duration MAX_FOREIGN_WRITE_DURATION = Duration.ofDays(1);
 
     private static final String COPY_REASON =
-            "the catalog's database is a copy whose original may use them, or its user lacks the rights to bobbin_origins. If the original is retired, or only the catalog's location has changed, delete this catalog's row of the table bobbin_origins";
+            "the catalog's database is a copy whose original may use them, or its user lacks the rights to bobbin_origins. If the original is retired, or only the catalog's location has changed, set the present address and location in this catalog's row of the table bobbin_origins";
 
     /**
      * Deletes the files of a dropped table. The file at {@code metadataLocation} goes last.

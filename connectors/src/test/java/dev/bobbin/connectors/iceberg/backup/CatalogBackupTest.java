@@ -18,6 +18,7 @@ import dev.bobbin.core.vector.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -195,6 +196,29 @@ class CatalogBackupTest {
         restoreRows(dumpUri, target);
 
         assertDropKeepsFiles(dumpUri);
+    }
+
+    /** The steps are those of docs/operations.md. */
+    @Test
+    void aRestoreIntoASharedLocationKeepsTheOtherCatalog() throws Exception {
+        String otherUri = "jdbc:sqlite:" + warehouse.resolveSibling("other.db");
+        Lakehouse other =
+                Lakehouse.connect(Map.of("type", "iceberg-jdbc", "uri", otherUri, "location", warehouse.toString()));
+        other.createSchema("s");
+        other.execute(other.prepareCreate("t", DEFINITION, SaveMode.FAIL, createRows(7)));
+        var _ = copyWhile();
+        lake.execute(lake.prepareDrop("t"));
+
+        if (type.equals("iceberg")) {
+            PathUtils.deleteDirectory(warehouse.resolve("catalog-log"));
+            PathUtils.deleteDirectory(warehouse.resolve("catalog-log-end"));
+        } else {
+            restoreRows(properties.get("uri"), target);
+        }
+        PathUtils.copyDirectory(target, warehouse, StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(Lakehouse.connect(properties).readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(1, 2));
+        assertThat(other.readRows("t")).isEqualTo(createRows(7));
     }
 
     /** Returns the URI of a copy of the database as release 0.2.0 leaves it. */

@@ -164,6 +164,22 @@ class CopiedDatabaseTest extends CatalogFixture {
         assertDropKeepsFiles(connectToCopy("other"));
     }
 
+    /** The statement is that of docs/catalogs.md. */
+    @ParameterizedTest
+    @ValueSource(strings = {"warehouse", "other"})
+    void aDumpBeforeTheFirstCommitOfAMovedDatabaseKeepsItsFiles(String location) throws Exception {
+        Lakehouse moved = connectToCopy(location);
+        executeUpdate(
+                "copy.db",
+                "UPDATE bobbin_origins SET database_id = '', address = '%s', location = '%s' WHERE catalog_name = 'lake'"
+                        .formatted(root.resolve("copy.db"), root.resolve(location)));
+
+        assertDropKeepsFiles(connect(Files.copy(root.resolve("copy.db"), root.resolve("dump.db")), location));
+
+        moved.execute(moved.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+    }
+
     @Test
     void aCloneWithAnotherLocationKeepsTheOriginalsFiles() throws IOException {
         assertDropKeepsFiles(connectToClone("other"));
