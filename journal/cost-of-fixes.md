@@ -22,6 +22,8 @@ timed by itself.
 | Speed | Large scans are planned in turn, and wait for collections of garbage | [large-scan-burst-causes-elections](bugs/large-scan-burst-causes-elections.md), [heap-guard-causes-election](bugs/heap-guard-causes-election.md) |
 | Speed | Repaired results are copied once more, and a spool node over 80% full compacts more | [repair-fills-spool-nodes](bugs/repair-fills-spool-nodes.md) |
 | Speed | The manifests of a table with a reused column name are parsed once more | [foreign-mapping-voids-moved-names](bugs/foreign-mapping-voids-moved-names.md) |
+| Speed | A poll after 5 s of silence waits for one log entry | [poll-without-leader-not-counted](bugs/poll-without-leader-not-counted.md) |
+| Speed | A write with an `idempotency_key` loads its table once more | [keyed-retry-fails-during-commit](bugs/keyed-retry-fails-during-commit.md) |
 | Availability | A write does not commit while no gateway reaches the leader | [k1-write-commits-after-cancel](bugs/k1-write-commits-after-cancel.md) |
 | Availability | A drain waits for unread results, for up to 24 hours | [drain-forgets-readers](bugs/drain-forgets-readers.md) |
 | Availability | No file is deleted while an Iceberg catalog is unavailable | [drop-deletes-table-of-another-catalog](bugs/drop-deletes-table-of-another-catalog.md) |
@@ -37,6 +39,9 @@ timed by itself.
 | Availability | A coordinator with a wrong clock costs one more election whenever it wins one | [leader-clock-ahead-blocks-tables](bugs/leader-clock-ahead-blocks-tables.md) |
 | Availability | Unread large pages take up to four times a gateway's heap on its disk | [stalled-reader-blocks-large-pages](bugs/stalled-reader-blocks-large-pages.md) |
 | Availability | An imported file with a reused column name is refused if its import cannot be dated | [moved-name-outlives-its-column](bugs/moved-name-outlives-its-column.md) |
+| Availability | A drain waits while the gateways' store is down | [drain-loses-reports-and-errors](bugs/drain-loses-reports-and-errors.md) |
+| Availability | A task's last attempts can wait for a busy worker | [full-worker-disks-exhaust-retries](bugs/full-worker-disks-exhaust-retries.md) |
+| Availability | A `chmod` or a new copy of a local file can fail a query that reads it | [file-replaced-with-equal-size-and-time](bugs/file-replaced-with-equal-size-and-time.md) |
 | Format | `log`, `plan`, `worker-control`, `spool-control`, `spool-storage` and `aggregate-state` go from 3 to 4, so the upgrade is a drain | Many |
 | Format | The gateway store migrates from 5 to 6, which 0.2.0 refuses | [detached-lost-in-gateway-queue](bugs/detached-lost-in-gateway-queue.md) |
 | Format | A JDBC catalog has the table `bobbin_origins`, which 0.2.0 ignores. The catalog ledger stays at 2 | [copied-database-deletes-original](bugs/copied-database-deletes-original.md) |
