@@ -48,14 +48,14 @@ timed by itself.
 
 ## All fixes together
 
-Release 0.2.0 (5cace0c4) and commit 1e54cdf6 ran alternately, with the [same method](bugs/cost-of-computing-relations-once.md). All 108 timed
+Release 0.2.0 (5cace0c4) and commit 7270d82d ran alternately, with the [same method](bugs/cost-of-computing-relations-once.md). All 108 timed
 queries had the right rows.
 
-| Run | Release 0.2.0 | 1e54cdf6 |
+| Run | Release 0.2.0 | 7270d82d |
 |---|---|---|
-| 1 | 10.17 s | 8.80 s |
-| 2 | 6.86 s | 6.67 s |
-| 3 | 7.11 s | 6.83 s |
+| 1 | 11.47 s | 11.29 s |
+| 2 | 7.86 s | 8.76 s |
+| 3 | 8.38 s | 7.02 s |
 
-The ratio of the medians is 0.96, which shows no cost and is too noisy to show a gain. The processors waited 81 to 203 s for their host in
-the first run of both and the release's second, against under 1 s in the others.
+The ratio of the medians is 1.04, and those of the three pairs are 0.98, 1.11 and 0.84, so the runs are too noisy to show a cost or a gain.
+The processors waited between 0.4 and 48 s for their host in a run.
