@@ -274,6 +274,21 @@ class SpoolOutageTest {
         assertThat(client.failure).isNull();
     }
 
+    @Test
+    void inputThatTheOnlyActiveWorkerCannotReachIsRecomputed() {
+        options.workerCount = 2;
+        options.spoolNodeCount = 4;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        var _ = cluster.getLeaderRequests().setDraining(cluster.workers.getFirst().id, true);
+        SimulatedClient client =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 10), StageSpec.of(1, 1, List.of(0), 5000)));
+        cluster.events.runFor(1000);
+        listReplicaHolders(cluster).forEach(node -> node.blockedTargets.addAll(cluster.workers));
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+    }
+
     private static List<SimulatedSpoolNode> listReplicaHolders(SimulatedCluster cluster) {
         List<SpoolEndpoint> replicas = cluster.getWinners().getFirst().replicas();
         return cluster.spoolNodes.stream()

@@ -76,10 +76,13 @@ final class ReadFailures {
 
     private boolean isConclusive(AttemptId objectId, Outage outage) {
         return outage.lastFailureMillis - outage.startMillis >= getTimeoutMillis(objectId)
-                && outage.workerIds.size()
-                        >= Math.min(
-                                MIN_WORKER_COUNT,
-                                context.getState().getWorkerIds().size());
+                && outage.workerIds.size() >= Math.min(MIN_WORKER_COUNT, countUndrainedWorkers());
+    }
+
+    private long countUndrainedWorkers() {
+        return context.getState().getWorkerIds().stream()
+                .filter(workerId -> !context.getState().isDraining(workerId))
+                .count();
     }
 
     /** Includes the query's other objects that depend on the same nodes, since finding each by itself would take a timeout. */
