@@ -5,7 +5,9 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The last protection against planning memory that no limit bounds. When live objects nearly fill the heap, it fails the jobs that
@@ -20,6 +22,8 @@ final class PlanningHeapGuard {
     private static final int RECLAIMING_COLLECTION_COUNT = 9;
     /** A job checks the heap each time it has allocated this fraction of it. A job that allocates less is never failed. */
     private static final double CHECK_INTERVAL_FRACTION = 1.0 / 64;
+    /** Bounds the wait for an evicted job's end, since that job may be blocked in a catalog. */
+    private static final long EVICTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The measurements of the process that the guard uses. */
     interface Heap {
@@ -40,6 +44,8 @@ final class PlanningHeapGuard {
 
     private final Heap heap;
     private final Set<Job> largeJobs = ConcurrentHashMap.newKeySet();
+    /** Guarded by this object. */
+    private long evictionDeadlineNanos;
 
     PlanningHeapGuard(Heap heap) {
         this.heap = heap;
@@ -54,8 +60,27 @@ final class PlanningHeapGuard {
         return heap.getTenuredBytes() > fraction * heap.getMaxBytes();
     }
 
-    private synchronized void evictIfFull() {
-        if (!exceedsFraction(COLLECTION_FRACTION)) {
+    /** An evicted job holds its memory until it ends, and that memory must not fail a further job. */
+    private synchronized void awaitEvictedJobs(Job caller) {
+        try {
+            while (!caller.evicted
+                    && largeJobs.stream().anyMatch(job -> job.evicted)
+                    && evictionDeadlineNanos - System.nanoTime() > 0) {
+                TimeUnit.NANOSECONDS.timedWait(this, evictionDeadlineNanos - System.nanoTime());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("Planning was interrupted");
+        }
+    }
+
+    private synchronized void notifyWaitingJobs() {
+        notifyAll();
+    }
+
+    private synchronized void evictIfFull(Job caller) {
+        awaitEvictedJobs(caller);
+        if (caller.evicted || !exceedsFraction(COLLECTION_FRACTION)) {
             return;
         }
         heap.collectGarbage();
@@ -69,8 +94,14 @@ final class PlanningHeapGuard {
                     candidates.stream().mapToLong(job -> job.checkedBytes).max().orElse(0);
             candidates.stream()
                     .filter(job -> job.checkedBytes >= largestBytes / 2)
-                    .forEach(job -> job.evicted = true);
+                    .forEach(this::evictJob);
         }
+    }
+
+    private synchronized void evictJob(Job job) {
+        job.evicted = true;
+        evictionDeadlineNanos = System.nanoTime() + EVICTION_TIMEOUT_NANOS;
+        notifyWaitingJobs();
     }
 
     final class Job implements AutoCloseable {
@@ -84,7 +115,7 @@ final class PlanningHeapGuard {
             if (!evicted && allocatedBytes - checkedBytes >= CHECK_INTERVAL_FRACTION * heap.getMaxBytes()) {
                 checkedBytes = allocatedBytes;
                 largeJobs.add(this);
-                evictIfFull();
+                evictIfFull(this);
             }
             if (evicted) {
                 // Not a BobbinException itself, which TRY and constant folding would catch.
@@ -98,6 +129,9 @@ final class PlanningHeapGuard {
         @Override
         public void close() {
             largeJobs.remove(this);
+            if (evicted) {
+                notifyWaitingJobs();
+            }
         }
     }
 }

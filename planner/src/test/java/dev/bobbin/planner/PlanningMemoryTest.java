@@ -10,7 +10,9 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.planner.statement.PlannedStatement;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,31 @@ class PlanningMemoryTest {
                 assertThat(Failure.from(catchThrowable(large::checkHeap)).name())
                         .isEqualTo("GENERIC_INSUFFICIENT_RESOURCES");
             }
+        }
+    }
+
+    @Test
+    void memoryThatAnEvictedJobStillHoldsFailsNoOtherJob() throws InterruptedException {
+        FakeHeap heap = new FakeHeap();
+        PlanningHeapGuard guard = new PlanningHeapGuard(heap);
+        PlanningHeapGuard.Job large = guard.startJob();
+        heap.allocatedBytes = 700;
+        large.checkHeap();
+        try (PlanningHeapGuard.Job small = guard.startJob()) {
+            heap.allocatedBytes = 800;
+            heap.liveBytes = 800;
+            small.checkHeap();
+            heap.allocatedBytes = 850;
+            FutureTask<Void> secondCheck = new FutureTask<>(small::checkHeap, null);
+            Thread thread = Thread.ofPlatform().start(secondCheck);
+            while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+                thread.join(1);
+            }
+
+            heap.liveBytes = 100;
+            large.close();
+
+            assertThat(secondCheck).succeedsWithin(Duration.ofSeconds(60));
         }
     }
 
