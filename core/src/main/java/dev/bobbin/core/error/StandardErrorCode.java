@@ -25,6 +25,7 @@ public enum StandardErrorCode implements ErrorCode {
     INVALID_TABLE_PROPERTY(18, USER_ERROR),
     NUMERIC_VALUE_OUT_OF_RANGE(19, USER_ERROR),
     SUBQUERY_MULTIPLE_ROWS(28, USER_ERROR),
+    PROCEDURE_NOT_FOUND(29, USER_ERROR),
     SCHEMA_NOT_EMPTY(34, USER_ERROR),
     QUERY_TEXT_TOO_LARGE(35, USER_ERROR),
     ADMINISTRATIVELY_KILLED(38, USER_ERROR),
@@ -38,6 +39,7 @@ public enum StandardErrorCode implements ErrorCode {
     TYPE_NOT_FOUND(43, USER_ERROR),
     TYPE_MISMATCH(58, USER_ERROR),
     INVALID_LITERAL(59, USER_ERROR),
+    INVALID_ARGUMENTS(76, USER_ERROR),
     MERGE_TARGET_ROW_MULTIPLE_MATCHES(119, USER_ERROR),
     GENERIC_INTERNAL_ERROR(65536, INTERNAL_ERROR),
     /** Trino has no such code. It is not retryable, since another attempt would fail on the same record. */

@@ -10,6 +10,7 @@ import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
 import dev.bobbin.gateway.routing.Dispatcher;
+import dev.bobbin.gateway.routing.KillCallValidator;
 import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.security.Authenticator;
 import dev.bobbin.http.HttpReply;
@@ -68,6 +69,7 @@ public final class ProcedureCalls {
                 return result;
             }
         }
+        KillCallValidator.validateCall(statement);
         HttpReply reply;
         try {
             reply = queries.killQuery(

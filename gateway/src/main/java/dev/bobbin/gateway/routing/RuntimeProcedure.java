@@ -26,6 +26,15 @@ public enum RuntimeProcedure {
     /** Starts a statement as a detached query, and returns its ID. */
     SUBMIT_QUERY("statement");
 
+    /** A call with the parameter values of its {@code EXECUTE}. */
+    record BoundCall(Call call, List<Expression> parameters) {
+        Expression getValue(CallArgument argument) {
+            return argument.getValue() instanceof Parameter parameter && parameter.getId() < parameters.size()
+                    ? parameters.get(parameter.getId())
+                    : argument.getValue();
+        }
+    }
+
     private final String parameterName;
     private final Pattern namePattern = Pattern.compile(name(), Pattern.CASE_INSENSITIVE);
 
@@ -53,6 +62,10 @@ public enum RuntimeProcedure {
     }
 
     private Optional<Expression> findExpression(String sql, Map<String, String> preparedStatements) {
+        return findCall(sql, preparedStatements).flatMap(this::findFirstArgument);
+    }
+
+    Optional<BoundCall> findCall(String sql, Map<String, String> preparedStatements) {
         if (Stream.concat(Stream.of(sql), preparedStatements.values().stream()).noneMatch(namePattern.asPredicate())) {
             return Optional.empty();
         }
@@ -68,22 +81,23 @@ public enum RuntimeProcedure {
         });
     }
 
-    private Optional<Expression> findInCall(Statement statement, List<Expression> parameters) {
+    private Optional<BoundCall> findInCall(Statement statement, List<Expression> parameters) {
         if (!(statement instanceof Call call) || !isCalledBy(call)) {
             return Optional.empty();
         }
-        return call.getArguments().stream()
+        return Optional.of(new BoundCall(call, parameters));
+    }
+
+    private Optional<Expression> findFirstArgument(BoundCall bound) {
+        return bound.call().getArguments().stream()
                 .filter(argument -> argument.getName()
                         .map(name -> name.getValue().equalsIgnoreCase(parameterName))
                         .orElse(true))
                 .findFirst()
-                .map(CallArgument::getValue)
-                .map(value -> value instanceof Parameter parameter && parameter.getId() < parameters.size()
-                        ? parameters.get(parameter.getId())
-                        : value);
+                .map(bound::getValue);
     }
 
-    /** A cluster validates a call of {@code kill_query}. The gateway runs the others itself, so they must match exactly. */
+    /** A cluster or {@link KillCallValidator} validates a call of {@code kill_query}. The gateway runs the others itself, so they must match exactly. */
     private boolean isCalledBy(Call call) {
         return this == KILL_QUERY
                 ? name().equalsIgnoreCase(call.getName().getSuffix())

@@ -1,6 +1,6 @@
 package dev.bobbin.planner.statement;
 
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_ARGUMENTS;
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PROCEDURE_ARGUMENT;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 

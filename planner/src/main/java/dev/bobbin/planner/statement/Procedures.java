@@ -1,7 +1,7 @@
 package dev.bobbin.planner.statement;
 
+import static dev.bobbin.core.error.StandardErrorCode.PROCEDURE_NOT_FOUND;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PROCEDURE_ARGUMENT;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.PROCEDURE_NOT_FOUND;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import dev.bobbin.core.id.QueryId;

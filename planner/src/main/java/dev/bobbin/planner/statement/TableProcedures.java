@@ -1,6 +1,6 @@
 package dev.bobbin.planner.statement;
 
-import static dev.bobbin.planner.syntax.SemanticErrorCode.PROCEDURE_NOT_FOUND;
+import static dev.bobbin.core.error.StandardErrorCode.PROCEDURE_NOT_FOUND;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 

@@ -1,7 +1,7 @@
 package dev.bobbin.planner.analyzer.expression;
 
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.EXPRESSION_NOT_AGGREGATE;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.MISSING_GROUP_BY;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.TOO_MANY_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;

@@ -1,9 +1,9 @@
 package dev.bobbin.planner.analyzer.expression;
 
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIf;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIsNull;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createNull;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.MISSING_RETURN;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;

@@ -1,6 +1,7 @@
 package dev.bobbin.planner.analyzer.pattern;
 
 import static dev.bobbin.core.error.StandardErrorCode.COLUMN_NOT_FOUND;
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.core.error.StandardErrorCode.INVALID_FUNCTION_ARGUMENT;
 import static dev.bobbin.core.error.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static dev.bobbin.core.error.StandardErrorCode.TYPE_MISMATCH;
@@ -12,7 +13,6 @@ import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIf;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createNull;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createRow;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createVarchar;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_NAVIGATION_NESTING;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PROCESSING_MODE;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.NESTED_AGGREGATION;

@@ -1,9 +1,9 @@
 package dev.bobbin.planner.analyzer.relation;
 
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createCall;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.EXPRESSION_NOT_AGGREGATE;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.EXPRESSION_NOT_CONSTANT;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.MISSING_COLUMN_ALIASES;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 

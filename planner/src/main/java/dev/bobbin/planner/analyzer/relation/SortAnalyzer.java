@@ -1,8 +1,8 @@
 package dev.bobbin.planner.analyzer.relation;
 
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.core.error.StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static dev.bobbin.core.error.StandardErrorCode.TYPE_MISMATCH;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_COLUMN_REFERENCE;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.MISSING_ORDER_BY;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;

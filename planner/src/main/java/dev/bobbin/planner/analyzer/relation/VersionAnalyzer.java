@@ -1,7 +1,7 @@
 package dev.bobbin.planner.analyzer.relation;
 
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.core.error.StandardErrorCode.TYPE_MISMATCH;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import dev.bobbin.connectors.TableVersion;
