@@ -62,7 +62,7 @@ final class JsonItems {
             return in.getType(index) == SimpleType.JSON ? NODES.missingNode() : NODES.nullNode();
         }
         return in.getType(index) == SimpleType.JSON
-                ? parse(in.getString(index), List.of())
+                ? parse(in.getString(index), List.of(), NODES.nullNode())
                 : wrap(new Literal(in.getType(index), in.getVector(index).getValue(in.getRow())));
     }
 
@@ -72,14 +72,15 @@ final class JsonItems {
             byte[] bytes = in.getBytes(index);
             return wrap(RecordCodec.decode(Arrays.copyOfRange(bytes, 1, bytes.length), Literal.class));
         }
-        return parse(in.getString(index), memberPrefix);
+        // As in Trino, an empty document is written as null, but is neither comparable nor a scalar.
+        return parse(in.getString(index), memberPrefix, NODES.missingNode());
     }
 
     /** Parses {@code text}, and omits the members that are not on the chain {@code memberPrefix}. */
-    private static JsonNode parse(String text, List<String> memberPrefix) {
+    private static JsonNode parse(String text, List<String> memberPrefix, JsonNode emptyTextItem) {
         JsonStreams.checkTreeSize(text.length());
         try (JsonParser parser = READER.createParser(text)) {
-            return parser.nextToken() == null ? NODES.nullNode() : readTree(parser, memberPrefix, 0);
+            return parser.nextToken() == null ? emptyTextItem : readTree(parser, memberPrefix, 0);
         } catch (JacksonException e) {
             JsonStreams.checkLimits(e);
             throw Errors.create(
@@ -145,7 +146,7 @@ final class JsonItems {
     /** Returns an item as a JSON value. A date or a time has none. */
     static JsonNode toJsonValue(JsonNode item) {
         if (!(item instanceof POJONode node && node.getPojo() instanceof Literal(Type type, Value value))) {
-            return item;
+            return replaceMissingWithNull(item);
         }
         if (type instanceof DecimalType) {
             return NODES.numberNode(new BigDecimal(ValueFormatter.format(type, value)));
@@ -163,10 +164,14 @@ final class JsonItems {
         };
     }
 
+    private static JsonNode replaceMissingWithNull(JsonNode item) {
+        return item.isMissingNode() ? NODES.nullNode() : item;
+    }
+
     /** Returns the result of the path method {@code type()}. */
     static String getTypeName(JsonNode item) {
         if (!(item instanceof POJONode node && node.getPojo() instanceof Literal(Type type, Value _))) {
-            return item.getNodeType().name().toLowerCase(Locale.ROOT);
+            return replaceMissingWithNull(item).getNodeType().name().toLowerCase(Locale.ROOT);
         }
         return switch (type) {
             case TimeType time -> time.withZone() ? "time with time zone" : "time without time zone";
