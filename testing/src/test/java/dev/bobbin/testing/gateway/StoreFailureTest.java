@@ -60,6 +60,23 @@ class StoreFailureTest {
     }
 
     @Test
+    @ExpectedFailure("held-heartbeat-blocks-on-paused-store")
+    void aHeartbeatWithoutALeaderDoesNotWaitForAStalledStore() throws SQLException {
+        RawClient client = deployment.startReadyGateway("gateway");
+        JsonNode running = client.poll(client.post("wait"));
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        try (Connection connection = connectToStore();
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN IMMEDIATE");
+            long startNanos = System.nanoTime();
+
+            client.getStatus("HEAD", getNextPath(running));
+
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
     void aGatewayRepairsASharedFile() throws IOException {
         Files.writeString(directory.resolve("store/store.sqlite"), "corrupt".repeat(1000));
         RawClient client = deployment.startGateway("gateway");
@@ -560,11 +577,14 @@ class StoreFailureTest {
         executeInStore("ALTER TABLE queued_query RENAME COLUMN unreadable TO query_id");
     }
 
-    private void executeInStore(String sql) throws SQLException {
+    private Connection connectToStore() throws SQLException {
         Properties properties = new Properties();
         properties.setProperty("busy_timeout", "60000");
-        try (Connection connection =
-                        DriverManager.getConnection(deployment.properties.get("gateway.store.url"), properties);
+        return DriverManager.getConnection(deployment.properties.get("gateway.store.url"), properties);
+    }
+
+    private void executeInStore(String sql) throws SQLException {
+        try (Connection connection = connectToStore();
                 Statement statement = connection.createStatement()) {
             statement.execute(sql);
         }
