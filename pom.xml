@@ -13,7 +13,13 @@
     <module>rpc</module>
     <module>http</module>
     <module>functions</module>
-    <module>connectors</module>
+    <module>spi</module>
+    <module>connector-test-kit</module>
+    <module>filesystem</module>
+    <module>formats</module>
+    <module>connector-files</module>
+    <module>connector-generator</module>
+    <module>connector-iceberg</module>
     <module>execution</module>
     <module>planner</module>
     <module>spool</module>
@@ -94,7 +100,37 @@
       </dependency>
       <dependency>
         <groupId>dev.bobbin</groupId>
-        <artifactId>bobbin-connectors</artifactId>
+        <artifactId>bobbin-spi</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.bobbin</groupId>
+        <artifactId>bobbin-connector-test-kit</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.bobbin</groupId>
+        <artifactId>bobbin-filesystem</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.bobbin</groupId>
+        <artifactId>bobbin-formats</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.bobbin</groupId>
+        <artifactId>bobbin-connector-files</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.bobbin</groupId>
+        <artifactId>bobbin-connector-generator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.bobbin</groupId>
+        <artifactId>bobbin-connector-iceberg</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -202,6 +238,11 @@
         <artifactId>caffeine</artifactId>
         <version>3.3.1</version>
       </dependency>
+      <dependency>
+        <groupId>org.assertj</groupId>
+        <artifactId>assertj-core</artifactId>
+        <version>3.27.7</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -219,7 +260,6 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.bobbin</groupId>
-      <artifactId>bobbin-connectors</artifactId>
+      <artifactId>bobbin-spi</artifactId>
     </dependency>
   </dependencies>
 </project>

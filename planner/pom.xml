@@ -11,11 +11,26 @@
   <dependencies>
     <dependency>
       <groupId>dev.bobbin</groupId>
-      <artifactId>bobbin-connectors</artifactId>
+      <artifactId>bobbin-spi</artifactId>
     </dependency>
     <dependency>
       <groupId>io.trino</groupId>
       <artifactId>trino-parser</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.bobbin</groupId>
+      <artifactId>bobbin-connector-files</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.bobbin</groupId>
+      <artifactId>bobbin-connector-generator</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.bobbin</groupId>
+      <artifactId>bobbin-connector-iceberg</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

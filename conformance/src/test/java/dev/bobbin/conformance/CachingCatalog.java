@@ -1,10 +1,5 @@
 package dev.bobbin.conformance;
 
-import dev.bobbin.connectors.Catalog;
-import dev.bobbin.connectors.ScanRequest;
-import dev.bobbin.connectors.Table;
-import dev.bobbin.connectors.scan.ColumnSource;
-import dev.bobbin.connectors.scan.FilteringScan;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
@@ -13,6 +8,11 @@ import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.scan.ColumnSource;
+import dev.bobbin.spi.scan.FilteringScan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
-import dev.bobbin.connectors.Catalog;
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.testing.sql.LocalEngine;
 import dev.bobbin.testing.sql.QueryEngine;
 import dev.bobbin.testing.sql.StatementOutcome;

@@ -1,10 +1,6 @@
 package dev.bobbin.execution;
 
 import com.google.common.primitives.Ints;
-import dev.bobbin.connectors.ScanFilter;
-import dev.bobbin.connectors.ScanProgressListener;
-import dev.bobbin.connectors.ScanRequest;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.execution.filter.ColumnFilter;
 import dev.bobbin.execution.operator.BatchFilter;
@@ -20,6 +16,10 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ScanFilter;
+import dev.bobbin.spi.ScanProgressListener;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;

@@ -2,8 +2,6 @@ package dev.bobbin.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.Table;
-import dev.bobbin.connectors.memory.MemoryTable;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
@@ -14,6 +12,8 @@ import dev.bobbin.plan.node.RuntimeFilter;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.memory.MemoryTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

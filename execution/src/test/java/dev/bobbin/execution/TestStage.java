@@ -2,7 +2,6 @@ package dev.bobbin.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
@@ -22,6 +21,7 @@ import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.SharedInput;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.spi.registry.Catalogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,7 +1,6 @@
 package dev.bobbin.planner;
 
 import com.google.common.base.Throwables;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
@@ -11,6 +10,7 @@ import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.planner.statement.StatementPlanner;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
+import dev.bobbin.spi.registry.Catalogs;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutionException;

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
@@ -17,6 +16,7 @@ import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.planner.statement.PlannedStatement.Rows;
 import dev.bobbin.planner.statement.PlannedStatement.UpdateSession;
 import dev.bobbin.planner.syntax.QueryLimits;
+import dev.bobbin.spi.registry.CatalogLoader;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

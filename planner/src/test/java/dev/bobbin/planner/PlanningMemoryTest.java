@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.management.ThreadMXBean;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.registry.Catalogs;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;

@@ -2,6 +2,7 @@ package dev.bobbin.testing;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
@@ -9,9 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.io.File;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -33,6 +32,9 @@ class ArchitectureTest {
             "planner",
             "execution",
             "connectors",
+            "formats",
+            "filesystem",
+            "spi",
             "functions",
             "http",
             "rpc",
@@ -64,15 +66,12 @@ class ArchitectureTest {
     }
 
     @Test
-    void everyPackageHasPackageInfo() throws IOException {
-        for (String module : MODULES) {
-            try (Stream<Path> files = Files.walk(Path.of("..", module, "src", "main", "java"))) {
-                assertThat(files.filter(Files::isRegularFile)
-                                .map(file -> file.resolveSibling("package-info.java"))
-                                .distinct())
-                        .allMatch(Files::exists);
-            }
-        }
+    void everyPackageHasPackageInfo() {
+        assertThat(CLASSES.stream().map(JavaClass::getPackageName).distinct())
+                .allMatch(name -> Stream.of(requireNonNull(new File("..").listFiles()))
+                        .anyMatch(module -> new File(
+                                        module, "src/main/java/%s/package-info.java".formatted(name.replace('.', '/')))
+                                .exists()));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.bobbin.worker;
 
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
@@ -12,6 +11,7 @@ import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.io.IOException;
 import java.time.Duration;

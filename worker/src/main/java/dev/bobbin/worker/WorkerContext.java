@@ -1,6 +1,6 @@
 package dev.bobbin.worker;
 
-import dev.bobbin.connectors.registry.Catalogs;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.worker.protocol.WorkerInfo;
 
 /** The resources that all attempts on a worker share. */

@@ -2,13 +2,13 @@ package dev.bobbin.worker;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.http.HttpServer;
 import dev.bobbin.http.MonitoringServer;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spool.client.SpoolClient;
 import dev.bobbin.worker.protocol.WorkerControlMessage;
 import dev.bobbin.worker.protocol.WorkerInfo;

@@ -2,7 +2,6 @@ package dev.bobbin.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
@@ -13,6 +12,7 @@ import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.client.SpoolClient;
 import dev.bobbin.worker.protocol.StageDescriptor;
 import dev.bobbin.worker.protocol.WorkerControlMessage.AnnounceLeader;

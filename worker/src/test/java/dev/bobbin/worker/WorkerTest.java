@@ -3,7 +3,6 @@ package dev.bobbin.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
@@ -28,6 +27,7 @@ import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;

@@ -2,9 +2,7 @@ package dev.bobbin.benchmark.data;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.bobbin.connectors.ScanRequest;
 import dev.bobbin.connectors.generator.TableGenerator;
-import dev.bobbin.connectors.scan.FilteringScan;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.SimpleType;
@@ -13,6 +11,8 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.scan.FilteringScan;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;

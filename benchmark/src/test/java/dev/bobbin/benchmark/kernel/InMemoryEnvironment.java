@@ -1,6 +1,5 @@
 package dev.bobbin.benchmark.kernel;
 
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
@@ -13,6 +12,7 @@ import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

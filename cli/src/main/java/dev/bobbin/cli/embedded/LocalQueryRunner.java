@@ -1,9 +1,5 @@
 package dev.bobbin.cli.embedded;
 
-import dev.bobbin.connectors.registry.Catalogs;
-import dev.bobbin.connectors.write.CommitFence;
-import dev.bobbin.connectors.write.CommitResult;
-import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.thread.PollingThread;
@@ -20,6 +16,10 @@ import dev.bobbin.planner.adaptive.AdaptivePlanner;
 import dev.bobbin.planner.adaptive.PlanningStep;
 import dev.bobbin.planner.adaptive.RemainingPlan;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.write.CommitFence;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.WritableCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

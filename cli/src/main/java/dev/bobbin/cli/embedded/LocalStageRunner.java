@@ -1,7 +1,6 @@
 package dev.bobbin.cli.embedded;
 
 import com.google.common.base.Throwables;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.serialization.RecordCodec;
@@ -13,6 +12,7 @@ import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.worker.output.OutputBlock;
 import dev.bobbin.worker.output.TaskRunner;
 import java.io.IOException;

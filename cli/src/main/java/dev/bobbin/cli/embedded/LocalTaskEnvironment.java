@@ -2,7 +2,6 @@ package dev.bobbin.cli.embedded;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
@@ -10,6 +9,7 @@ import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
+import dev.bobbin.spi.registry.Catalogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package dev.bobbin.cli.node;
 
 import dev.bobbin.cli.support.CommandException;
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
-import dev.bobbin.connectors.registry.CatalogLoader;
+import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
@@ -29,7 +29,7 @@ public final class BackUpCatalogCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         CatalogBackup.Summary summary;
         try {
-            summary = CatalogLoader.createBackup(properties.load(), catalog)
+            summary = IcebergConnector.createBackup(properties.load(), catalog)
                     .copyTo(directory.toAbsolutePath().normalize());
         } catch (FileAlreadyExistsException e) {
             throw new CommandException(e.getFile() + " already exists");

@@ -1,7 +1,6 @@
 package dev.bobbin.cli.node;
 
 import com.google.common.collect.ImmutableMap;
-import dev.bobbin.connectors.ConnectorsConfig;
 import dev.bobbin.coordinator.CoordinatorConfig;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.config.Configuration;
@@ -10,6 +9,8 @@ import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.config.SecurityConfig;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.http.HttpConfig;
+import dev.bobbin.spi.registry.CatalogConfig;
+import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spool.node.SpoolConfig;
 import dev.bobbin.worker.WorkerConfig;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ public final class ConfigurationSchema {
                     .put("Process", ProcessConfig.KEYS)
                     .put("Security", SecurityConfig.KEYS)
                     .put("HTTP", HttpConfig.KEYS)
-                    .put("Catalogs", ConnectorsConfig.KEYS)
+                    .put("Catalogs", CatalogLoader.listConfigKeys())
                     .put("Gateway", GatewayConfig.KEYS)
                     .put("Coordinator", CoordinatorConfig.KEYS)
                     .put("Worker", WorkerConfig.KEYS)
@@ -58,7 +59,7 @@ public final class ConfigurationSchema {
                 SECTIONS.values().stream().flatMap(List::stream).toList();
         return catalog.matches()
                 ? keys.stream()
-                        .<ConfigKey<?>>map(key -> ConnectorsConfig.forCatalog(key, catalog.group(1)))
+                        .<ConfigKey<?>>map(key -> CatalogConfig.forCatalog(key, catalog.group(1)))
                         .toList()
                 : keys;
     }

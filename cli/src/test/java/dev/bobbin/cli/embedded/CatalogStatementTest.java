@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
@@ -13,6 +11,8 @@ import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;

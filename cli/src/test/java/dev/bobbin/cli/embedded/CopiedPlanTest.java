@@ -3,12 +3,12 @@ package dev.bobbin.cli.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.PlanningLimits;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -2,13 +2,13 @@ package dev.bobbin.cli.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.node.BloomFilterWords;
 import dev.bobbin.plan.node.Recode;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.spi.registry.CatalogLoader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -3,8 +3,6 @@ package dev.bobbin.cli.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.expression.Operators;
@@ -12,6 +10,8 @@ import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.explain.PlanPrinter;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,13 +2,13 @@ package dev.bobbin.cli.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.node.BloomFilterWords;
 import dev.bobbin.plan.node.Join;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.stage.PlanningLimits;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

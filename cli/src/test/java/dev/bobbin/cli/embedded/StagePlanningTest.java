@@ -2,8 +2,6 @@ package dev.bobbin.cli.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.node.PlanNode;
@@ -11,6 +9,8 @@ import dev.bobbin.plan.node.RuntimeFilter;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;

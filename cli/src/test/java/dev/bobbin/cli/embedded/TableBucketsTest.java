@@ -2,8 +2,8 @@ package dev.bobbin.cli.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.spi.registry.CatalogLoader;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;

@@ -2,11 +2,11 @@ package dev.bobbin.cli.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.spi.registry.CatalogLoader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

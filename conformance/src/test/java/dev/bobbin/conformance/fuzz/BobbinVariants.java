@@ -1,11 +1,11 @@
 package dev.bobbin.conformance.fuzz;
 
 import dev.bobbin.cli.embedded.LocalQueryRunner;
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.stage.PlanningLimits;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.testing.sql.LocalEngine;
 import dev.bobbin.testing.sql.StatementOutcome;
 import java.nio.file.Path;

@@ -1,9 +1,5 @@
 package dev.bobbin.conformance.fuzz;
 
-import dev.bobbin.connectors.Catalog;
-import dev.bobbin.connectors.ColumnStatistics;
-import dev.bobbin.connectors.ScanRequest;
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
@@ -12,6 +8,10 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;

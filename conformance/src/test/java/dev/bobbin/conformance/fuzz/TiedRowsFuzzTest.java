@@ -3,10 +3,10 @@ package dev.bobbin.conformance.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.cli.embedded.LocalQueryRunner;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.stage.PlanningLimits;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.testing.sql.LocalEngine;
 import java.util.HashMap;
 import java.util.List;

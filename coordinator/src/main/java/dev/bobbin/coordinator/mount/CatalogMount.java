@@ -2,10 +2,10 @@ package dev.bobbin.coordinator.mount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.coordinator.mount.MountMessage.CatalogView;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.io.ChecksummedFile;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;

@@ -1,9 +1,5 @@
 package dev.bobbin.coordinator.mount;
 
-import dev.bobbin.connectors.ConnectorErrorCode;
-import dev.bobbin.connectors.storage.FileStorage;
-import dev.bobbin.connectors.storage.LocalStorage;
-import dev.bobbin.connectors.storage.MountChecks;
 import dev.bobbin.coordinator.mount.MountMessage.CatalogView;
 import dev.bobbin.coordinator.mount.MountMessage.DirectoryView;
 import dev.bobbin.coordinator.mount.MountMessage.GetCatalogView;
@@ -12,9 +8,13 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.rpc.Incoming;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.io.MountChecks;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package dev.bobbin.coordinator.mount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package dev.bobbin.coordinator.mount;
 
-import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

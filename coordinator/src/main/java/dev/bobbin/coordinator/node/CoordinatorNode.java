@@ -1,8 +1,6 @@
 package dev.bobbin.coordinator.node;
 
 import com.google.common.io.Closer;
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.coordinator.api.QueryService;
 import dev.bobbin.coordinator.client.ClientServer;
 import dev.bobbin.coordinator.mount.CatalogMounts;
@@ -15,6 +13,8 @@ import dev.bobbin.core.session.UserRoles;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.client.SpoolClient;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

@@ -1,9 +1,6 @@
 package dev.bobbin.coordinator.planning;
 
 import com.google.common.util.concurrent.Striped;
-import dev.bobbin.connectors.registry.Catalogs;
-import dev.bobbin.connectors.write.CommitFence;
-import dev.bobbin.connectors.write.CommitResult;
 import dev.bobbin.coordinator.scheduler.CatalogChanges;
 import dev.bobbin.coordinator.state.Change;
 import dev.bobbin.coordinator.state.LogRecord;
@@ -11,6 +8,9 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.write.CommitFence;
+import dev.bobbin.spi.write.CommitResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

@@ -1,7 +1,7 @@
 package dev.bobbin.coordinator.planning;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.bobbin.connectors.SplitListing;
+import dev.bobbin.spi.SplitListing;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

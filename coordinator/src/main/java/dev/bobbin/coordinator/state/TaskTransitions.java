@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.state;
 
-import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.core.error.Failure;
@@ -8,6 +7,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.plan.stage.StageErrorCode;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayList;

@@ -1,10 +1,5 @@
 package dev.bobbin.coordinator.system;
 
-import dev.bobbin.connectors.Catalog;
-import dev.bobbin.connectors.ScanRequest;
-import dev.bobbin.connectors.Table;
-import dev.bobbin.connectors.memory.MemoryTable;
-import dev.bobbin.connectors.scan.Predicates;
 import dev.bobbin.coordinator.api.AttemptStatus;
 import dev.bobbin.coordinator.api.NodeStatus;
 import dev.bobbin.coordinator.api.QueryService;
@@ -18,6 +13,11 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.memory.MemoryTable;
+import dev.bobbin.spi.scan.Predicates;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.system;
 
-import dev.bobbin.connectors.memory.MemoryTable;
 import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
@@ -10,6 +9,7 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.memory.MemoryTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,9 +2,9 @@ package dev.bobbin.coordinator.planning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.SplitListing;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.spi.SplitListing;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,6 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.api.QueryStatistics;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
@@ -12,6 +11,7 @@ import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.execution.task.ExecutionErrorCode;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

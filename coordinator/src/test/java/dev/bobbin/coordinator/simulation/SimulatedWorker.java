@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.simulation;
 
-import dev.bobbin.connectors.ConnectorErrorCode;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.simulation.SimulatedSpoolNode.StoredObject;
@@ -13,6 +12,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.plan.stage.StageErrorCode;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spool.DiskStatus;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;

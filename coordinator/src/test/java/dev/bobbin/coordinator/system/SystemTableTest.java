@@ -2,8 +2,8 @@ package dev.bobbin.coordinator.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.memory.MemoryTable;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.memory.MemoryTable;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
 

@@ -1,6 +1,5 @@
 package dev.bobbin.execution.operator;
 
-import dev.bobbin.connectors.write.TableWriter;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
@@ -9,6 +8,7 @@ import dev.bobbin.core.vector.Vector;
 import dev.bobbin.execution.task.OperatorContext;
 import dev.bobbin.execution.task.TaskContext;
 import dev.bobbin.plan.node.TableWrite;
+import dev.bobbin.spi.write.TableWriter;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,11 +1,11 @@
 package dev.bobbin.execution.task;
 
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 

@@ -1,6 +1,5 @@
 package dev.bobbin.planner.adaptive;
 
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.Join;
@@ -15,6 +14,7 @@ import dev.bobbin.planner.adaptive.RemainingPlan.ScanRange;
 import dev.bobbin.planner.cost.Costs;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.planner.syntax.QueryLimits;
+import dev.bobbin.spi.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,6 @@ package dev.bobbin.planner.adaptive;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
@@ -22,6 +21,7 @@ import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.node.Union;
 import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.spi.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

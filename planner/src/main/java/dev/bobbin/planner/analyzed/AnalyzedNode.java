@@ -1,11 +1,11 @@
 package dev.bobbin.planner.analyzed;
 
 import com.google.common.collect.ImmutableList;
-import dev.bobbin.connectors.Table;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.node.WindowFrame;
 import dev.bobbin.plan.node.WindowModifiers;
+import dev.bobbin.spi.Table;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

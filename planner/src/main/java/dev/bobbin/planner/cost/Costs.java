@@ -1,10 +1,10 @@
 package dev.bobbin.planner.cost;
 
-import dev.bobbin.connectors.TableDescription;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.FunctionType;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.spi.TableDescription;
 
 /**
  * The cost of operators, in probes of a hash table that fits in the cache. Only ratios matter. The optimizer and the stage

@@ -1,7 +1,5 @@
 package dev.bobbin.planner.cost;
 
-import dev.bobbin.connectors.ColumnStatistics;
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression;
@@ -25,6 +23,8 @@ import dev.bobbin.planner.logical.UnnestNode;
 import dev.bobbin.planner.logical.ValuesNode;
 import dev.bobbin.planner.logical.WindowInvocation;
 import dev.bobbin.planner.logical.WindowNode;
+import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.Table;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package dev.bobbin.planner.cost;
 
-import dev.bobbin.connectors.ColumnStatistics;
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
@@ -15,6 +13,8 @@ import dev.bobbin.planner.expression.Evaluator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.Comparison;
 import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.Table;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.bobbin.planner.logical;
 
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.spi.Table;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

@@ -2,7 +2,6 @@ package dev.bobbin.planner.metadata;
 
 import static dev.bobbin.planner.metadata.MetadataRows.createRow;
 
-import dev.bobbin.connectors.ColumnDefinition;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
@@ -14,6 +13,7 @@ import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.spi.ColumnDefinition;
 import java.sql.DatabaseMetaData;
 import java.sql.Types;
 import java.util.List;

@@ -1,17 +1,17 @@
 package dev.bobbin.planner.metadata;
 
-import dev.bobbin.connectors.Catalog;
-import dev.bobbin.connectors.Table;
-import dev.bobbin.connectors.TableDefinition;
-import dev.bobbin.connectors.TableVersion;
-import dev.bobbin.connectors.View;
-import dev.bobbin.connectors.memory.MemoryTable;
-import dev.bobbin.connectors.registry.Catalogs;
-import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.planner.metadata.AccessRules.Access;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.TableVersion;
+import dev.bobbin.spi.View;
+import dev.bobbin.spi.memory.MemoryTable;
+import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.write.WritableCatalog;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

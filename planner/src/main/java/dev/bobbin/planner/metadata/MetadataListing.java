@@ -1,12 +1,6 @@
 package dev.bobbin.planner.metadata;
 
 import com.google.common.base.Throwables;
-import dev.bobbin.connectors.ColumnDefinition;
-import dev.bobbin.connectors.ConnectorErrorCode;
-import dev.bobbin.connectors.TableDefinition;
-import dev.bobbin.connectors.View;
-import dev.bobbin.connectors.scan.Predicates;
-import dev.bobbin.connectors.storage.IrregularFileException;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.error.Failure;
@@ -18,6 +12,12 @@ import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.spi.ColumnDefinition;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.View;
+import dev.bobbin.spi.io.IrregularFileException;
+import dev.bobbin.spi.scan.Predicates;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemLoopException;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.bobbin.planner.metadata;
 import static dev.bobbin.planner.metadata.MetadataRows.createRow;
 
 import com.google.common.collect.ImmutableList;
-import dev.bobbin.connectors.TableDefinition;
+import dev.bobbin.spi.TableDefinition;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -7,11 +7,11 @@ import static dev.bobbin.core.error.StandardErrorCode.TABLE_NOT_FOUND;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.locateErrors;
 
-import dev.bobbin.connectors.Table;
-import dev.bobbin.connectors.TableDefinition;
-import dev.bobbin.connectors.TableVersion;
-import dev.bobbin.connectors.View;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.TableVersion;
+import dev.bobbin.spi.View;
 import io.trino.sql.tree.Node;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.bobbin.planner.optimizer;
 
-import dev.bobbin.connectors.Table;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.spi.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;

@@ -2,7 +2,6 @@ package dev.bobbin.planner.physical;
 
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
-import dev.bobbin.connectors.Table;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -47,6 +46,7 @@ import dev.bobbin.planner.logical.UnnestNode;
 import dev.bobbin.planner.logical.ValuesNode;
 import dev.bobbin.planner.logical.WindowInvocation;
 import dev.bobbin.planner.logical.WindowNode;
+import dev.bobbin.spi.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

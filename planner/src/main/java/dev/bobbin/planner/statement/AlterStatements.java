@@ -3,14 +3,14 @@ package dev.bobbin.planner.statement;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
-import dev.bobbin.connectors.ColumnDefinition;
-import dev.bobbin.connectors.write.TableAlteration;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
 import dev.bobbin.planner.analyzer.expression.TypeAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.metadata.RelationKind;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
+import dev.bobbin.spi.ColumnDefinition;
+import dev.bobbin.spi.write.TableAlteration;
 import io.trino.sql.tree.AddColumn;
 import io.trino.sql.tree.ColumnPosition;
 import io.trino.sql.tree.Comment;

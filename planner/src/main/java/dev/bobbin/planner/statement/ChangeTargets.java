@@ -8,7 +8,6 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 import static dev.bobbin.planner.syntax.SemanticErrors.locateErrors;
 
-import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.plan.PlannedChange;
@@ -18,6 +17,7 @@ import dev.bobbin.planner.metadata.RelationKind;
 import dev.bobbin.planner.metadata.SchemaName;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
+import dev.bobbin.spi.write.WritableCatalog;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QualifiedName;
 import java.util.Optional;

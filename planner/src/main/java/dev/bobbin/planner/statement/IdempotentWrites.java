@@ -4,7 +4,6 @@ import static com.google.common.base.Strings.nullToEmpty;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.bobbin.connectors.write.ClientKey;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.session.Session;
@@ -14,6 +13,7 @@ import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
 import dev.bobbin.planner.syntax.SyntaxTrees;
+import dev.bobbin.spi.write.ClientKey;
 import io.trino.sql.SqlFormatter;
 import io.trino.sql.tree.CreateTableAsSelect;
 import io.trino.sql.tree.CurrentCatalog;

@@ -1,6 +1,5 @@
 package dev.bobbin.planner.statement;
 
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.core.type.Column;
@@ -8,6 +7,7 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.QueryPlan;
 import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.spi.Table;
 import java.util.List;
 import java.util.Map;
 

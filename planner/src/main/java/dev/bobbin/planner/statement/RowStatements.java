@@ -1,9 +1,6 @@
 package dev.bobbin.planner.statement;
 
 import com.google.common.collect.Streams;
-import dev.bobbin.connectors.ColumnDefinition;
-import dev.bobbin.connectors.write.RowChange;
-import dev.bobbin.connectors.write.WritePlan;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
@@ -14,6 +11,9 @@ import dev.bobbin.planner.analyzer.relation.QueryAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
+import dev.bobbin.spi.ColumnDefinition;
+import dev.bobbin.spi.write.RowChange;
+import dev.bobbin.spi.write.WritePlan;
 import io.trino.sql.tree.Delete;
 import io.trino.sql.tree.Insert;
 import io.trino.sql.tree.Merge;

@@ -5,11 +5,11 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 import static dev.bobbin.planner.syntax.SemanticErrors.locateErrors;
 
-import dev.bobbin.connectors.write.SaveMode;
-import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.metadata.SchemaName;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.WritableCatalog;
 import io.trino.sql.tree.CreateSchema;
 import io.trino.sql.tree.DropSchema;
 import java.util.List;

@@ -5,12 +5,12 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
 import com.google.common.primitives.Ints;
-import dev.bobbin.connectors.write.Compaction;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.planner.analyzer.change.RowChangeAnalyzer;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
+import dev.bobbin.spi.write.Compaction;
 import io.trino.sql.tree.Call;
 import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.TableExecute;

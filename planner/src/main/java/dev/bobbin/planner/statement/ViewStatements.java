@@ -2,8 +2,6 @@ package dev.bobbin.planner.statement;
 
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
-import dev.bobbin.connectors.View;
-import dev.bobbin.connectors.write.SaveMode;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.planner.analyzer.relation.ViewAnalyzer;
@@ -12,6 +10,8 @@ import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.metadata.RelationKind;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
+import dev.bobbin.spi.View;
+import dev.bobbin.spi.write.SaveMode;
 import io.trino.sql.tree.CreateView;
 import io.trino.sql.tree.DropView;
 import io.trino.sql.tree.Node;

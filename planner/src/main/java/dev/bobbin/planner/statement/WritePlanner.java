@@ -2,8 +2,6 @@ package dev.bobbin.planner.statement;
 
 import static dev.bobbin.core.error.StandardErrorCode.CONSTRAINT_VIOLATION;
 
-import dev.bobbin.connectors.ColumnDefinition;
-import dev.bobbin.connectors.write.WritePlan;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.plan.PlannedChange;
@@ -20,6 +18,8 @@ import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.optimizer.OptimizedPlan;
+import dev.bobbin.spi.ColumnDefinition;
+import dev.bobbin.spi.write.WritePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

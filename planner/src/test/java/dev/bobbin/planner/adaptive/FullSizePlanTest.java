@@ -2,7 +2,6 @@ package dev.bobbin.planner.adaptive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.stage.PlanningLimits;
@@ -10,6 +9,7 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.registry.CatalogLoader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,9 +2,6 @@ package dev.bobbin.planner.adaptive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.memory.MemoryCatalog;
-import dev.bobbin.connectors.memory.MemoryTable;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
@@ -13,6 +10,9 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.memory.MemoryCatalog;
+import dev.bobbin.spi.memory.MemoryTable;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

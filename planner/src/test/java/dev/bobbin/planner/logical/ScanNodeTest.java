@@ -2,13 +2,13 @@ package dev.bobbin.planner.logical;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.Table;
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.registry.CatalogLoader;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

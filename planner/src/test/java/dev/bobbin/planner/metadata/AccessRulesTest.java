@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Suppliers;
-import dev.bobbin.connectors.Table;
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.registry.CatalogLoader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

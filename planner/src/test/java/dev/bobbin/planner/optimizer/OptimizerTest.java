@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Types;
@@ -20,6 +19,7 @@ import dev.bobbin.plan.node.Window;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.explain.PlanPrinter;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.registry.CatalogLoader;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

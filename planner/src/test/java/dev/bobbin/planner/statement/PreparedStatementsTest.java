@@ -2,10 +2,10 @@ package dev.bobbin.planner.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.planner.Planner;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

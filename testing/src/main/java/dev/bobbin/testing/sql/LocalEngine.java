@@ -2,13 +2,13 @@ package dev.bobbin.testing.sql;
 
 import com.google.common.base.Throwables;
 import dev.bobbin.cli.embedded.LocalQueryRunner;
-import dev.bobbin.connectors.memory.MemoryCatalog;
-import dev.bobbin.connectors.memory.MemoryTable;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.result.ResultEncoder;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.spi.memory.MemoryCatalog;
+import dev.bobbin.spi.memory.MemoryTable;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

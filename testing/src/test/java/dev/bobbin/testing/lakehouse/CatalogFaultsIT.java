@@ -7,14 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.cli.local.LocalNode;
-import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.storage.LocalStorage;
 import dev.bobbin.coordinator.CoordinatorConfig;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
@@ -282,7 +283,7 @@ class CatalogFaultsIT {
                 Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
                 LocalQueryRunner runner = createRunner(database, "public", directory)) {
             Configuration configuration = createConfiguration(database, "public", "bobbin", directory);
-            assertThatThrownBy(() -> CatalogLoader.createBackup(configuration, "lake"))
+            assertThatThrownBy(() -> IcebergConnector.createBackup(configuration, "lake"))
                     .hasMessageContaining("has no catalog 'lake'");
             assertThat(connection
                             .getMetaData()
@@ -293,7 +294,7 @@ class CatalogFaultsIT {
             Session session = Session.of("test", "lake", "s", 0);
             runner.execute("CREATE SCHEMA s", session);
             runner.execute("CREATE TABLE \"café\" AS SELECT 1 x", session);
-            CatalogLoader.createBackup(configuration, "lake").copyTo(backupDirectory.resolve("backup"));
+            IcebergConnector.createBackup(configuration, "lake").copyTo(backupDirectory.resolve("backup"));
             try (ChildProcess psql = new ChildProcess(
                     backupDirectory,
                     Map.of("PGCLIENTENCODING", "LATIN1"),

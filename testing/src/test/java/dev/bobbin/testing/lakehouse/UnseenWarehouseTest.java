@@ -3,14 +3,14 @@ package dev.bobbin.testing.lakehouse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.write.CommitResult;
-import dev.bobbin.connectors.write.SaveMode;
-import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.coordinator.mount.CatalogMounts;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,11 +3,11 @@ package dev.bobbin.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import dev.bobbin.connectors.registry.CatalogLoader;
-import dev.bobbin.connectors.registry.Catalogs;
-import dev.bobbin.connectors.write.WritableCatalog;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.write.WritableCatalog;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.bobbin.planner.analyzer.change;
 
-import dev.bobbin.connectors.HiddenColumns;
-import dev.bobbin.connectors.Table;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.SimpleType;
@@ -27,6 +25,8 @@ import dev.bobbin.planner.analyzer.scope.Scope;
 import dev.bobbin.planner.expression.Evaluator;
 import dev.bobbin.planner.expression.ExpressionSimplifier;
 import dev.bobbin.planner.metadata.TableName;
+import dev.bobbin.spi.HiddenColumns;
+import dev.bobbin.spi.Table;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Merge;
 import io.trino.sql.tree.MergeCase;

@@ -5,8 +5,6 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.MISMATCHED_COLUMN_ALIA
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
-import dev.bobbin.connectors.TableVersion;
-import dev.bobbin.connectors.View;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
@@ -24,6 +22,8 @@ import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.analyzer.scope.Scope;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.syntax.SemanticErrors;
+import dev.bobbin.spi.TableVersion;
+import dev.bobbin.spi.View;
 import io.trino.sql.tree.AliasedRelation;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Join;
@@ -150,7 +150,7 @@ public final class RelationAnalyzer {
         return new Relation(rows, createFields(name, view.columns(), rows.outputs()));
     }
 
-    public static Relation scanTable(TableName name, dev.bobbin.connectors.Table table, AnalysisContext context) {
+    public static Relation scanTable(TableName name, dev.bobbin.spi.Table table, AnalysisContext context) {
         List<Column> columns = table.getAllColumns();
         List<ColumnReference> symbols =
                 context.createSymbols(columns.stream().map(Column::type).toList());

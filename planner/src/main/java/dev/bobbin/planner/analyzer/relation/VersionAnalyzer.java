@@ -4,7 +4,6 @@ import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
 import static dev.bobbin.core.error.StandardErrorCode.TYPE_MISMATCH;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
-import dev.bobbin.connectors.TableVersion;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.Value;
@@ -12,6 +11,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
+import dev.bobbin.spi.TableVersion;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QueryPeriod;
 

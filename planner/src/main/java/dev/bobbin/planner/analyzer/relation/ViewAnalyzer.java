@@ -6,7 +6,6 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.VIEW_IS_STALE;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import com.google.common.collect.Streams;
-import dev.bobbin.connectors.View;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.error.Failure;
@@ -28,6 +27,7 @@ import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.syntax.StatementParser;
+import dev.bobbin.spi.View;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
 import java.util.List;

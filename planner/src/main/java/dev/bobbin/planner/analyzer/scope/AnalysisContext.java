@@ -4,8 +4,6 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PARAMETER_USAG
 import static dev.bobbin.planner.syntax.SemanticErrorCode.QUERY_HAS_TOO_MANY_STAGES;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
-import dev.bobbin.connectors.Table;
-import dev.bobbin.connectors.TableVersion;
 import dev.bobbin.core.error.Redaction;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.thread.ThreadControl;
@@ -22,6 +20,8 @@ import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.metadata.TableResolver;
 import dev.bobbin.planner.syntax.ParsedStatement;
 import dev.bobbin.planner.syntax.QueryLimits;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableVersion;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.NodeRef;
 import io.trino.sql.tree.Parameter;

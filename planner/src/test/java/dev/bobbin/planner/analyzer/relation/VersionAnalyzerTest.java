@@ -3,8 +3,6 @@ package dev.bobbin.planner.analyzer.relation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.bobbin.connectors.TableVersion;
-import dev.bobbin.connectors.registry.Catalogs;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.metadata.AccessRules;
@@ -12,6 +10,8 @@ import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.metadata.TableResolver;
 import dev.bobbin.planner.syntax.ParsedStatement;
 import dev.bobbin.planner.syntax.StatementParser;
+import dev.bobbin.spi.TableVersion;
+import dev.bobbin.spi.registry.Catalogs;
 import io.trino.sql.tree.Table;
 import io.trino.sql.util.AstUtils;
 import java.util.Map;

@@ -1,0 +1,73 @@
+package dev.bobbin.connectors.files;
+
+import com.google.common.collect.Lists;
+import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.formats.parquet.ColumnBinding;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.formats.parquet.ParquetFooter;
+import dev.bobbin.formats.parquet.RowGroupSource;
+import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.TableContents;
+import java.util.List;
+
+/** Directories of Parquet files. A split is one row group. */
+final class ParquetFormat implements TableFormat {
+    record RowGroupSplit(DataFile file, int rowGroupIndex) {}
+
+    /** A data file with the metadata that its reader needs. */
+    record ParquetFile(FileEntry entry, PartitionPath partition, ParquetFooter footer) {
+        /** A column comes from the file if it has one of that name, and otherwise from its path. */
+        List<ColumnBinding> bindColumns(List<Column> columns) {
+            return columns.stream()
+                    .map(column -> footer.schema()
+                            .findField(column.name())
+                            .<ColumnBinding>map(field -> new ColumnBinding.Stored(column, field))
+                            .orElseGet(() -> new ColumnBinding.Constant(column, partition.getValue(column, entry))))
+                    .toList();
+        }
+    }
+
+    private final FileStorage storage;
+    private final FooterCache footers;
+
+    ParquetFormat(FileStorage storage, FooterCache footers) {
+        this.storage = storage;
+        this.footers = footers;
+    }
+
+    @Override
+    public TableContents loadContents(
+            TableDirectory directory,
+            TableDeclaration declaration,
+            List<FileEntry> files,
+            UnreadableFiles unreadableFiles) {
+        List<ParquetFile> parquetFiles = unreadableFiles.loadReadable(
+                files,
+                entry -> new ParquetFile(entry, directory.getPartition(entry), footers.getFooter(storage, entry)));
+        unreadableFiles.requireReadableFile(files.size());
+        SchemaUnion schema = new SchemaUnion(declaration);
+        parquetFiles.forEach(file -> schema.addFile(file.entry(), file.footer()));
+        List<Column> columns = schema.getColumns(Lists.transform(files, directory::getPartition));
+        TableDirectory table = directory.withHiddenColumns(columns);
+        List<ParquetFile> tableFiles = parquetFiles.stream()
+                .map(file -> new ParquetFile(file.entry(), table.getPartition(file.entry()), file.footer()))
+                .toList();
+        return new ParquetTable(storage, table, columns, schema, tableFiles, unreadableFiles);
+    }
+
+    @Override
+    public BatchSource openSplit(TableDirectory directory, Split split, ScanRequest request) {
+        RowGroupSplit target = RecordCodec.decode(split.payload(), RowGroupSplit.class);
+        FileEntry entry = directory.toEntry(target.file());
+        ParquetFooter footer = footers.getFooter(storage, entry);
+        ParquetFooter.RowGroup rowGroup = footer.rowGroups().get(target.rowGroupIndex());
+        List<ColumnBinding> bindings =
+                new ParquetFile(entry, directory.getPartition(entry), footer).bindColumns(request.columns());
+        return RowGroupSource.openScan(storage, entry, rowGroup, bindings, request);
+    }
+}

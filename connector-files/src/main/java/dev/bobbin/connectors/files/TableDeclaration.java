@@ -1,0 +1,137 @@
+package dev.bobbin.connectors.files;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.InputFile;
+import dev.bobbin.formats.text.TextOptions;
+import dev.bobbin.spi.ConnectorErrorCode;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The contents of a table's {@code _schema.json}.
+ *
+ * @param format null if the names of the files decide
+ * @param columns those whose types are not inferred, in declared order
+ * @param inferColumns whether the table also has the other columns of its files
+ */
+record TableDeclaration(
+        @Nullable FileKind format, Map<String, Type> columns, boolean inferColumns, TextOptions textOptions) {
+    static final TableDeclaration EMPTY =
+            new TableDeclaration(null, Map.of(), true, new TextOptions(null, null, null, null, List.of(), List.of()));
+
+    private static final int MAX_SIZE_BYTES = 1 << 20;
+    private static final int MAX_SKIP_ROW_COUNT = 10_000;
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .build();
+    private static final ImmutableMap<String, FileKind> FORMATS =
+            ImmutableMap.of("csv", FileKind.CSV, "jsonl", FileKind.JSON_LINES, "parquet", FileKind.PARQUET);
+
+    private record Rule(String expected, Predicate<JsonNode> test) {}
+
+    private static final ImmutableMap<String, Rule> RULES = ImmutableMap.of(
+            "columns",
+                    new Rule(
+                            "an object such as {\"zip\": \"varchar\"}",
+                            node -> node.isObject() && node.valueStream().allMatch(JsonNode::isString)),
+            "inferColumns", new Rule("true or false", JsonNode::isBoolean),
+            "format",
+                    new Rule(
+                            "one of " + FORMATS.keySet(),
+                            node -> node.isString() && FORMATS.containsKey(node.asString())),
+            "delimiter",
+                    new Rule(
+                            "one ASCII character other than a quote or a line break",
+                            node -> node.isString() && node.asString().matches("[\\p{ASCII}&&[^\"\r\n]]")),
+            "header", new Rule("true or false", JsonNode::isBoolean),
+            "totalsRow", new Rule("true or false", JsonNode::isBoolean),
+            "skipRows",
+                    new Rule(
+                            "an integer from 0 to " + MAX_SKIP_ROW_COUNT,
+                            node -> node.isInt() && node.asInt() >= 0 && node.asInt() <= MAX_SKIP_ROW_COUNT),
+            "nullValues",
+                    new Rule(
+                            "an array of strings",
+                            node -> node.isArray() && node.valueStream().allMatch(JsonNode::isString)));
+
+    static TableDeclaration read(FileStorage storage, FileEntry file) {
+        byte[] bytes = new byte[(int) Math.min(file.sizeBytes(), MAX_SIZE_BYTES)];
+        try (InputFile input = storage.openFile(file)) {
+            input.read(0, bytes, 0, bytes.length);
+        }
+        try {
+            checkArgument(file.sizeBytes() <= MAX_SIZE_BYTES, "it has more than %s bytes", MAX_SIZE_BYTES);
+            return parse(MAPPER.readTree(bytes));
+        } catch (JacksonException | IllegalArgumentException | BobbinException e) {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_CORRUPT,
+                    "The declaration %s is invalid: %s".formatted(file.location(), e.getMessage()),
+                    e);
+        }
+    }
+
+    private static TableDeclaration parse(JsonNode root) {
+        checkArgument(root.isObject(), "expected a JSON object");
+        root.forEachEntry((key, value) -> {
+            checkArgument(RULES.containsKey(key), "the key '%s' is not one of %s", key, RULES.keySet());
+            Rule rule = requireNonNull(RULES.get(key));
+            checkArgument(rule.test().test(value), "%s must be %s", key, rule.expected());
+        });
+        Map<String, Type> columns = new LinkedHashMap<>();
+        root.path("columns")
+                .forEachEntry((name, type) -> checkArgument(
+                        !name.isBlank()
+                                && columns.put(name.toLowerCase(Locale.ROOT), TypeParser.parseType(type.asString()))
+                                        == null,
+                        "the column name '%s' is blank or repeated",
+                        name));
+        boolean inferColumns = root.path("inferColumns").asBoolean(true);
+        checkArgument(
+                !columns.isEmpty() || (inferColumns && root.path("header").asBoolean(true)),
+                "columns is required if header or inferColumns is false");
+        return new TableDeclaration(
+                root.has("format") ? FORMATS.get(root.path("format").asString()) : null,
+                columns,
+                inferColumns,
+                new TextOptions(
+                        root.has("delimiter") ? root.path("delimiter").asString() : null,
+                        root.has("header") ? root.path("header").asBoolean() : null,
+                        root.has("skipRows") ? root.path("skipRows").asInt() : null,
+                        root.has("totalsRow") ? root.path("totalsRow").asBoolean() : null,
+                        List.copyOf(columns.keySet()),
+                        root.path("nullValues")
+                                .valueStream()
+                                .map(JsonNode::asString)
+                                .toList()));
+    }
+
+    /** Returns the table's columns: those that its files store, other declared ones, and then the partition keys. */
+    List<Column> resolveColumns(Map<String, Type> storedTypes, List<PartitionPath> partitions) {
+        Map<String, Type> partitionTypes = PartitionPath.inferTypes(partitions);
+        Map<String, Type> types = new LinkedHashMap<>(inferColumns ? storedTypes : columns);
+        types.putAll(Maps.filterKeys(columns, name -> !partitionTypes.containsKey(name)));
+        partitionTypes.forEach(types::putIfAbsent);
+        types.putAll(columns);
+        return types.entrySet().stream()
+                .map(entry -> new Column(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+}

@@ -1,0 +1,302 @@
+package dev.bobbin.connectors.files;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.VectorBuilder;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.formats.text.CsvRecords;
+import dev.bobbin.formats.text.RowRange;
+import dev.bobbin.formats.text.TextColumn;
+import dev.bobbin.formats.text.TextFile;
+import dev.bobbin.formats.text.TextOptions;
+import dev.bobbin.formats.text.TextRecord;
+import dev.bobbin.formats.text.TextRecords;
+import dev.bobbin.formats.text.TextValues;
+import dev.bobbin.formats.text.TypeInference;
+import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.scan.ColumnSource;
+import dev.bobbin.spi.scan.FilteringScan;
+import dev.bobbin.spi.scan.RowObjectSource;
+import dev.bobbin.spi.statistics.TableSampler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Directories of CSV or JSON Lines files. A split is a range of one file, and types are inferred from the first rows of each file. */
+final class TextFormat implements TableFormat {
+    /** The rows that are inspected in a table, in equal shares from its files, but no fewer than the minimum from each. */
+    private static final int INSPECTED_ROW_COUNT = 50_000;
+
+    private static final int MIN_INSPECTED_ROW_COUNT = 200;
+    private static final long MAX_INSPECTED_BYTES_PER_FILE = 64 << 20;
+    private static final int FILES_PER_INSPECTION = 128;
+    private static final int MAX_COLUMN_COUNT = 50_000;
+
+    /**
+     * The rows to scan in one file.
+     *
+     * @param pathColumns the scanned columns that the file's path has and its first rows lack
+     * @param paddedScales the {@link TextColumn#paddedScale} of each scanned column that has one
+     * @param sampledTypes the {@link TextColumn#type} of each scanned column in which it differs from the SQL type
+     * @param requiresKnownFields true for a scan of all columns, which must not omit a field that the inspected rows lack
+     */
+    record TextSplit(
+            DataFile file,
+            RowRange range,
+            List<String> pathColumns,
+            Map<String, Integer> paddedScales,
+            Map<String, Type> sampledTypes,
+            boolean requiresKnownFields) {}
+
+    /**
+     * The result of inspecting the first rows of a file.
+     *
+     * @param pathColumns the partition keys that these rows lack
+     * @param complete whether they are all of its rows
+     */
+    record FileHead(
+            FileEntry entry,
+            List<String> pathColumns,
+            int inspectedRowCount,
+            long estimatedRowCount,
+            boolean complete) {}
+
+    private record Inspection(
+            FileHead head, Map<String, TypeInference> columns, boolean hasUnnamedData, boolean hasDetectedHeader) {}
+
+    private record TableInspection(List<FileHead> heads, Map<String, TypeInference> columns) {}
+
+    interface RecordsOpener {
+        TextRecords openRecords(TextFile file, TextOptions options, RowRange range);
+    }
+
+    private final FileStorage storage;
+    private final RecordsOpener opener;
+
+    TextFormat(FileStorage storage, RecordsOpener opener) {
+        this.storage = storage;
+        this.opener = opener;
+    }
+
+    @Override
+    public TableContents loadContents(
+            TableDirectory directory,
+            TableDeclaration declaration,
+            List<FileEntry> files,
+            UnreadableFiles unreadableFiles) {
+        declaration.columns().forEach((name, type) -> {
+            if (!TextValues.isSupported(type)) {
+                throw new BobbinException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "Column %s of %s is declared as %s, which text files cannot have; declare varchar and use CAST"
+                                .formatted(name, directory.location(), type));
+            }
+        });
+        TableInspection inspection = inspectFiles(directory, declaration, files, unreadableFiles);
+        unreadableFiles.requireReadableFile(files.size());
+        List<FileHead> heads = inspection.heads();
+        boolean complete = heads.stream().allMatch(FileHead::complete);
+        Map<String, Type> types = new LinkedHashMap<>();
+        Map<String, Integer> paddedScales = new HashMap<>();
+        Map<String, Type> sampledTypes = new HashMap<>();
+        inspection.columns().forEach((name, inference) -> {
+            TextColumn column = inference.toColumn(name, complete);
+            Type type = inference.getType(complete);
+            types.put(name, type);
+            if (column.paddedScale() != TextColumn.ANY_SCALE) {
+                paddedScales.put(name, column.paddedScale());
+            }
+            if (!column.type().equals(type)
+                    && declaration.inferColumns()
+                    && !declaration.columns().containsKey(name)) {
+                sampledTypes.put(name, column.type());
+            }
+        });
+        List<Column> columns = declaration.resolveColumns(types, Lists.transform(files, directory::getPartition));
+        TableDirectory table = directory.withHiddenColumns(columns);
+        TableSampler sampler = new TableSampler(heads.size(), index -> {
+            FileHead head = heads.get(index);
+            TextSplit split = new TextSplit(
+                    directory.toDataFile(head.entry()), RowRange.ALL, head.pathColumns(), Map.of(), Map.of(), false);
+            return new TableSampler.Part(head.inspectedRowCount(), column -> openFile(table, split, List.of(column)));
+        });
+        return new TextFileTable(
+                columns,
+                declaration.inferColumns(),
+                paddedScales,
+                sampledTypes,
+                table,
+                heads,
+                unreadableFiles,
+                sampler);
+    }
+
+    private TableInspection inspectFiles(
+            TableDirectory directory,
+            TableDeclaration declaration,
+            List<FileEntry> files,
+            UnreadableFiles unreadableFiles) {
+        int rowLimit = Math.max(MIN_INSPECTED_ROW_COUNT, INSPECTED_ROW_COUNT / files.size());
+        List<FileHead> heads = new ArrayList<>();
+        Map<String, TypeInference> inferences = new LinkedHashMap<>();
+        CsvHeaders headers = new CsvHeaders();
+        boolean hasUnnamedData = false;
+        for (List<FileEntry> group : Lists.partition(files, FILES_PER_INSPECTION)) {
+            for (Inspection inspection : unreadableFiles.loadReadable(
+                    group, entry -> inspectFile(directory, entry, rowLimit, declaration.inferColumns()))) {
+                heads.add(inspection.head());
+                hasUnnamedData |= inspection.hasUnnamedData();
+                if (inspection.hasDetectedHeader()) {
+                    headers.addFile(
+                            inspection.head().entry(), inspection.columns().keySet());
+                }
+                inspection
+                        .columns()
+                        .forEach((name, column) ->
+                                getInference(inferences, name, directory).addAll(column));
+            }
+        }
+        if (headers.rejectUnrelatedFiles(unreadableFiles)) {
+            List<FileEntry> readableFiles = files.stream()
+                    .filter(file -> !unreadableFiles.containsFile(file))
+                    .toList();
+            return inspectFiles(directory, declaration, readableFiles, unreadableFiles);
+        }
+        if (!hasUnnamedData) {
+            inferences.remove(CsvRecords.UNNAMED_COLUMN);
+        }
+        return new TableInspection(heads, inferences);
+    }
+
+    private Inspection inspectFile(TableDirectory directory, FileEntry entry, int rowLimit, boolean infersColumns) {
+        PartitionPath partition = directory.getPartition(entry);
+        try (TextFile file = new TextFile(storage, entry)) {
+            TextRecords records = openRecords(file, directory.options(), partition, RowRange.ALL);
+            Map<String, TypeInference> seen = new LinkedHashMap<>();
+            int rowCount = 0;
+            for (long sizeBytes = 0;
+                    rowCount < rowLimit && sizeBytes < MAX_INSPECTED_BYTES_PER_FILE && records.hasNext();
+                    rowCount++) {
+                TextRecord record = records.next();
+                sizeBytes += record.getSizeBytes();
+                record.describeFields(
+                        name -> infersColumns || partition.values().containsKey(name)
+                                ? getInference(seen, name, directory)
+                                : new TypeInference());
+            }
+            boolean complete = !records.hasNext();
+            Map<String, TypeInference> columns = records instanceof CsvRecords csv ? csv.orderColumns(seen) : seen;
+            List<String> pathColumns = partition.values().keySet().stream()
+                    .filter(key -> !columns.containsKey(key))
+                    .toList();
+            return new Inspection(
+                    new FileHead(entry, pathColumns, rowCount, Math.round(rowCount / file.getReadFraction()), complete),
+                    columns,
+                    columns.containsKey(CsvRecords.UNNAMED_COLUMN)
+                            && !(records instanceof CsvRecords csv && csv.hasRowNumbers()),
+                    records instanceof CsvRecords && directory.options().header() == null);
+        }
+    }
+
+    private static TypeInference getInference(
+            Map<String, TypeInference> inferences, String name, TableDirectory directory) {
+        TypeInference inference = inferences.computeIfAbsent(name, _ -> new TypeInference());
+        if (inferences.size() > MAX_COLUMN_COUNT) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "The files in %s have more than %d columns; in %s, declare the needed ones and set inferColumns to false"
+                            .formatted(directory.location(), MAX_COLUMN_COUNT, TextOptions.DECLARATION_FILE_NAME));
+        }
+        return inference;
+    }
+
+    @Override
+    public BatchSource openSplit(TableDirectory directory, Split split, ScanRequest request) {
+        return new FilteringScan(
+                openFile(directory, RecordCodec.decode(split.payload(), TextSplit.class), request.columns()), request);
+    }
+
+    private ColumnSource openFile(TableDirectory directory, TextSplit split, List<Column> columns) {
+        Set<String> columnNames = columns.stream().map(Column::name).collect(Collectors.toSet());
+        Set<String> declaredNames = Set.copyOf(directory.options().columnNames());
+        FileEntry entry = directory.toEntry(split.file());
+        PartitionPath partition = directory.getPartition(entry);
+        TextFile file = new TextFile(storage, entry);
+        try {
+            TextRecords records = openRecords(file, directory.options(), partition, split.range());
+            return new RowObjectSource<>(
+                    Iterators.transform(records, record -> {
+                        if (split.requiresKnownFields()) {
+                            record.requireKnownFields(columnNames);
+                        }
+                        return record;
+                    }),
+                    columns,
+                    column -> createAppender(
+                            records,
+                            new TextColumn(
+                                    column.name(),
+                                    split.sampledTypes().getOrDefault(column.name(), column.type()),
+                                    !declaredNames.contains(column.name()),
+                                    split.paddedScales().getOrDefault(column.name(), TextColumn.ANY_SCALE)),
+                            Suppliers.memoize(() -> partition.getValue(column, entry)),
+                            split.pathColumns().contains(column.name())),
+                    file::close,
+                    TextRecord::getSizeBytes);
+        } catch (RuntimeException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** @param prunedByPath whether files are pruned by {@code partitionValue}, so that no row may have another */
+    private static BiConsumer<TextRecord, VectorBuilder> createAppender(
+            TextRecords records, TextColumn column, Supplier<Value> partitionValue, boolean prunedByPath) {
+        BiPredicate<TextRecord, VectorBuilder> canonicalAppender = records.createCanonicalAppender(column);
+        return (row, builder) -> {
+            if (!prunedByPath && canonicalAppender.test(row, builder)) {
+                return;
+            }
+            Value value = row.findValue(column).orElseGet(partitionValue);
+            if (prunedByPath && !value.equals(partitionValue.get())) {
+                throw row.createError("the value of %s differs from that in the file's path".formatted(column.name()));
+            }
+            builder.appendValue(value);
+        };
+    }
+
+    /** A file without a header has the declared columns that its path lacks. */
+    private TextRecords openRecords(TextFile file, TextOptions options, PartitionPath partition, RowRange range) {
+        List<String> storedNames = options.columnNames().stream()
+                .filter(name -> !partition.values().containsKey(name))
+                .toList();
+        return opener.openRecords(
+                file,
+                new TextOptions(
+                        options.delimiter(),
+                        options.header(),
+                        options.skipRows(),
+                        options.totalsRow(),
+                        storedNames,
+                        options.nullValues()),
+                range);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.bobbin.connectors.iceberg.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.io.FileSync;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.io.ParallelLoader;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Copies a catalog as of one moment, without holding up its writers or their deletions. Each round reads the catalog and copies
+ * the files that it refers to and that no earlier round has copied. If one was deleted in between, another round follows.
+ */
+public record CatalogBackup(PointerStore store, FileStorage storage, Warehouse warehouse, CatalogCalls calls) {
+    private static final int MAX_ROUND_COUNT = 100;
+
+    /**
+     * @param externalFileCount the number of files outside the catalog's location
+     * @param problems one line for each file that is missing or damaged in the catalog itself
+     */
+    public record Summary(int relationCount, int fileCount, long externalFileCount, List<String> problems) {}
+
+    /** Creates {@code target} by a rename, so that it exists only if it is complete. */
+    public Summary copyTo(Path target) throws IOException {
+        if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+            throw new FileAlreadyExistsException(target.toString());
+        }
+        Path partial = Files.createDirectory(target.resolveSibling(target.getFileName() + ".partial"));
+        try {
+            Summary summary = copyCatalog(partial);
+            syncTree(partial);
+            Files.move(partial, target);
+            FileSync.sync(target.resolve(".."));
+            return summary;
+        } finally {
+            storage.cleanDirectory(partial.toString(), Set.of());
+        }
+    }
+
+    private Summary copyCatalog(Path directory) throws IOException {
+        RelationCopier copier = new RelationCopier(storage, warehouse, directory);
+        Map<String, RelationCopier.Result> results = new HashMap<>();
+        Set<String> earlierProblems = new HashSet<>();
+        Set<QualifiedName> incompleteNames = new HashSet<>();
+        for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+            Checkpoint checkpoint = calls.call("list its tables", store::createCheckpoint);
+            Set<String> problems = new HashSet<>();
+            // The files of a table that has lost some in an earlier round are the most likely to be deleted.
+            for (Pointer pointer : checkpoint.pointers().stream()
+                    .sorted(Comparator.comparing(candidate -> !incompleteNames.contains(candidate.name())))
+                    .toList()) {
+                if (problems.addAll(
+                        results.computeIfAbsent(pointer.metadataLocation(), _ -> copier.copyRelation(pointer))
+                                .problems())) {
+                    incompleteNames.add(pointer.name());
+                }
+            }
+            // No statement deletes a file that the catalog refers to, so a problem from before the checkpoint is
+            // damage.
+            if (!earlierProblems.addAll(problems)) {
+                return finishCopy(checkpoint, results, directory);
+            }
+            results.keySet()
+                    .retainAll(checkpoint.pointers().stream()
+                            .map(Pointer::metadataLocation)
+                            .collect(Collectors.toSet()));
+        }
+        throw new BobbinException(
+                ConnectorErrorCode.FILE_MISSING,
+                "Statements deleted files of catalog %s during each of %d rounds of copying; pause its maintenance"
+                        .formatted(calls.catalog(), MAX_ROUND_COUNT));
+    }
+
+    private Summary finishCopy(Checkpoint checkpoint, Map<String, RelationCopier.Result> results, Path directory)
+            throws IOException {
+        Set<Path> files = new HashSet<>();
+        Set<String> problems = new TreeSet<>();
+        for (Pointer pointer : checkpoint.pointers()) {
+            RelationCopier.Result result = requireNonNull(results.get(pointer.metadataLocation()));
+            files.addAll(result.copies());
+            result.problems().forEach(problem -> problems.add(pointer.name() + ": " + problem));
+        }
+        // The files of earlier rounds may hold rows that have been erased since.
+        storage.cleanDirectory(
+                directory.toString(), files.stream().map(Path::toString).collect(Collectors.toSet()));
+        checkpoint.writer().accept(Files.createDirectories(directory));
+        warehouse.recordOrigin(directory);
+        new RelationCopier(storage, warehouse, directory).copyOriginMarkers();
+        Path external = directory.resolve(RelationCopier.EXTERNAL_DIRECTORY);
+        return new Summary(
+                checkpoint.pointers().size(),
+                files.size(),
+                files.stream().filter(file -> file.startsWith(external)).count(),
+                List.copyOf(problems));
+    }
+
+    private static void syncTree(Path directory) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            var _ = ParallelLoader.loadAll(paths.toList(), path -> {
+                try {
+                    FileSync.sync(path);
+                    return path;
+                } catch (IOException e) {
+                    throw FileStorage.createError("sync", path.toString(), e);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package dev.bobbin.connectors.iceberg.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.metastore.MetadataCaches;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
+import dev.bobbin.connectors.iceberg.scan.IcebergSplit;
+import dev.bobbin.connectors.iceberg.scan.SnapshotDescriptor;
+import dev.bobbin.connectors.iceberg.scan.SplitReader;
+import dev.bobbin.connectors.iceberg.schema.IcebergViews;
+import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.StoredTable;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.TableVersion;
+import dev.bobbin.spi.View;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.iceberg.HistoryEntry;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.view.ViewMetadata;
+
+/** Reads Apache Iceberg tables. The library plans a snapshot's files, and Bobbin's Parquet reader reads them. */
+public class IcebergCatalog implements Catalog {
+
+    private record SnapshotKey(String metadataLocation, SnapshotDescriptor descriptor) {}
+
+    protected final CatalogCalls calls;
+    protected final Supplier<Metastore> metastore;
+    protected final FileStorage storage;
+    protected final SplitReader reader;
+    private final FooterCache footers;
+
+    private final Cache<SnapshotKey, IcebergSnapshot> snapshots = MetadataCaches.create(IcebergSnapshot::getMetadata);
+
+    /** Connects on first use, so that a worker never does and a node can start while the catalog is down. */
+    protected IcebergCatalog(
+            CatalogCalls calls, Supplier<Metastore> metastore, FileStorage storage, FooterCache footers) {
+        this.calls = calls;
+        this.metastore = Suppliers.memoize(metastore::get);
+        this.storage = storage;
+        this.footers = footers;
+
+        reader = new SplitReader(storage, footers);
+    }
+
+    @Override
+    public List<String> listSchemas() {
+        return toSqlNames(calls.call("list its schemas", () -> metastore.get().listSchemas()));
+    }
+
+    @Override
+    public List<String> listTables(String schema) {
+        return toSqlNames(
+                calls.call("list the tables of " + schema, () -> metastore.get().listTables(schema)));
+    }
+
+    @Override
+    public List<String> listViews(String schema) {
+        return toSqlNames(
+                calls.call("list the views of " + schema, () -> metastore.get().listViews(schema)));
+    }
+
+    /** SQL cannot name an object whose name has an upper-case letter. */
+    private static List<String> toSqlNames(List<String> names) {
+        return names.stream()
+                .filter(candidate -> candidate.equals(candidate.toLowerCase(Locale.ROOT)))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public Optional<Table> findTable(Session session, String schema, String table) {
+        return findSnapshot(session, schema, table, SnapshotDescriptor::ofCurrent)
+                .or(() -> findMetadataTable(schema, table));
+    }
+
+    @Override
+    public boolean hasTable(Session session, String schema, String table) {
+        QualifiedName name = new QualifiedName(schema, table);
+        return findDamagedPointer(name, Kind.TABLE).isPresent()
+                || findMetadata(name).isPresent()
+                || findMetadataTable(schema, table).isPresent();
+    }
+
+    @Override
+    public boolean hasView(String schema, String view) {
+        QualifiedName name = new QualifiedName(schema, view);
+        return findDamagedPointer(name, Kind.VIEW).isPresent()
+                || findViewMetadata(name).isPresent();
+    }
+
+    protected Optional<Pointer> findDamagedPointer(QualifiedName name, Kind kind) {
+        return calls.call("load " + name, () -> metastore.get().findDamagedPointer(name, kind));
+    }
+
+    @Override
+    public Optional<TableDefinition> findTableDefinition(Session session, String schema, String table) {
+        return findMetadata(new QualifiedName(schema, table))
+                .map(TableDefinitions::describeTable)
+                .or(() -> findMetadataTable(schema, table).map(found -> TableDefinition.ofColumns(found.getColumns())));
+    }
+
+    @Override
+    public Optional<View> findView(String schema, String view) {
+        QualifiedName name = new QualifiedName(schema, view);
+        return findViewMetadata(name).map(metadata -> IcebergViews.describeView(name, metadata));
+    }
+
+    /** A table or view takes precedence over a metadata table of the same name. */
+    @Override
+    public String getBaseTable(String schema, String table) {
+        QualifiedName name = new QualifiedName(schema, table);
+        return MetadataTables.findBaseName(table)
+                .filter(_ ->
+                        findMetadata(name).isEmpty() && findViewMetadata(name).isEmpty())
+                .orElse(table);
+    }
+
+    private Optional<Table> findMetadataTable(String schema, String table) {
+        String baseName = getBaseTable(schema, table);
+        return baseName.equals(table)
+                ? Optional.empty()
+                : findMetadata(new QualifiedName(schema, baseName))
+                        .map(base -> new MetadataTables(base, reader).createTable(calls, schema, table));
+    }
+
+    protected Optional<ViewMetadata> findViewMetadata(QualifiedName name) {
+        return calls.call("load view " + name, () -> metastore.get().findView(name))
+                .filter(_ -> !name.isTemporary());
+    }
+
+    @Override
+    public Optional<Table> findTable(Session session, String schema, String table, TableVersion version) {
+        return findSnapshot(session, schema, table, metadata -> {
+            Snapshot snapshot = findVersion(metadata, version)
+                    .orElseThrow(() -> new BobbinException(
+                            StandardErrorCode.NOT_FOUND,
+                            "Table %s.%s has no snapshot for %s".formatted(schema, table, version)));
+            // A branch shares the table's schema. Any other version has the schema with which its snapshot was written.
+            boolean isBranch = version instanceof TableVersion.Reference(String name)
+                    && metadata.ref(name).isBranch();
+            return SnapshotDescriptor.of(
+                    metadata,
+                    snapshot,
+                    isBranch || snapshot.schemaId() == null
+                            ? metadata.schema()
+                            : requireNonNull(metadata.schemasById().get(snapshot.schemaId())));
+        });
+    }
+
+    private static Optional<Snapshot> findVersion(TableMetadata table, TableVersion version) {
+        Optional<Long> snapshotId = switch (version) {
+            case TableVersion.SnapshotId(long id) -> Optional.of(id);
+            case TableVersion.Reference(String name) ->
+                Optional.ofNullable(table.ref(name)).map(SnapshotRef::snapshotId);
+            case TableVersion.AsOf(long epochMillis) ->
+                Streams.findLast(table.snapshotLog().stream().filter(entry -> entry.timestampMillis() <= epochMillis))
+                        .map(HistoryEntry::snapshotId);
+        };
+        return snapshotId.map(table::snapshot);
+    }
+
+    private Optional<Table> findSnapshot(
+            Session session, String schema, String table, Function<TableMetadata, SnapshotDescriptor> chooseSnapshot) {
+        QualifiedName name = new QualifiedName(schema, table);
+        return findMetadata(name)
+                .map(metadata -> calls.callOnce("load table " + name, () -> {
+                    SnapshotDescriptor descriptor = chooseSnapshot.apply(metadata);
+                    IcebergSnapshot snapshot = snapshots.get(
+                            new SnapshotKey(metadata.metadataFileLocation(), descriptor),
+                            _ -> new IcebergSnapshot(
+                                    name.toString(), metadata, descriptor, reader, storage, footers, calls, _ -> true));
+                    return new StoredTable(
+                            new TableHandle(calls.catalog(), schema, table, RecordCodec.encode(descriptor)),
+                            snapshot,
+                            session);
+                }));
+    }
+
+    @Override
+    public boolean opensSplitsEarly(TableHandle table) {
+        return true;
+    }
+
+    /** SQL cannot open a temporary name, since the access rules of the real name do not match it. */
+    protected Optional<TableMetadata> findMetadata(QualifiedName name) {
+        return calls.call("load table " + name, () -> metastore.get().findTable(name))
+                .filter(_ -> !name.isTemporary());
+    }
+
+    @Override
+    public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
+        return reader.openSplit(
+                RecordCodec.decode(table.payload(), SnapshotDescriptor.class),
+                RecordCodec.decode(split.payload(), IcebergSplit.class),
+                request);
+    }
+}

@@ -1,0 +1,610 @@
+package dev.bobbin.connectors.iceberg.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.change.AlterTable;
+import dev.bobbin.connectors.iceberg.change.CatalogChange;
+import dev.bobbin.connectors.iceberg.change.CatalogChecks;
+import dev.bobbin.connectors.iceberg.change.ChangeRows;
+import dev.bobbin.connectors.iceberg.change.CreateTable;
+import dev.bobbin.connectors.iceberg.change.DeleteWholeFiles;
+import dev.bobbin.connectors.iceberg.change.DropDamagedRelation;
+import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
+import dev.bobbin.connectors.iceberg.change.FileWrite;
+import dev.bobbin.connectors.iceberg.change.InsertRows;
+import dev.bobbin.connectors.iceberg.change.MoveRelation;
+import dev.bobbin.connectors.iceberg.change.RemoveOrphanFiles;
+import dev.bobbin.connectors.iceberg.change.RewriteFiles;
+import dev.bobbin.connectors.iceberg.change.RollBackTable;
+import dev.bobbin.connectors.iceberg.change.RowFilter;
+import dev.bobbin.connectors.iceberg.change.SchemaChange;
+import dev.bobbin.connectors.iceberg.change.TableChange;
+import dev.bobbin.connectors.iceberg.change.TableIdentity;
+import dev.bobbin.connectors.iceberg.change.ViewChange;
+import dev.bobbin.connectors.iceberg.commit.ChangePayload;
+import dev.bobbin.connectors.iceberg.commit.ClientCommits;
+import dev.bobbin.connectors.iceberg.commit.Committer;
+import dev.bobbin.connectors.iceberg.commit.FileCleaner;
+import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
+import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
+import dev.bobbin.connectors.iceberg.schema.IcebergViews;
+import dev.bobbin.connectors.iceberg.schema.PartitionFields;
+import dev.bobbin.connectors.iceberg.schema.SortFields;
+import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
+import dev.bobbin.connectors.iceberg.writer.FileLayout;
+import dev.bobbin.connectors.iceberg.writer.IcebergWriter;
+import dev.bobbin.connectors.iceberg.writer.RowChangeWriter;
+import dev.bobbin.connectors.iceberg.writer.WrittenFile;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.spi.StoredTable;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.View;
+import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.spi.write.ClientKey;
+import dev.bobbin.spi.write.CommitFence;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.Compaction;
+import dev.bobbin.spi.write.RowChange;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.TableAlteration;
+import dev.bobbin.spi.write.TableWriter;
+import dev.bobbin.spi.write.WritableCatalog;
+import dev.bobbin.spi.write.WritePlan;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds statements that change an Iceberg catalog to the queries that read it. */
+public final class WritableIcebergCatalog extends IcebergCatalog implements WritableCatalog {
+    private static final Logger LOG = LoggerFactory.getLogger(WritableIcebergCatalog.class);
+
+    private final WriteVisibility visibility;
+    private final Supplier<List<WritableIcebergCatalog>> peerCatalogs;
+
+    /** @param root the catalog's configured location, if it has one */
+    public WritableIcebergCatalog(
+            CatalogCalls calls,
+            Supplier<Metastore> metastore,
+            FileStorage storage,
+            FooterCache footers,
+            @Nullable String root,
+            MountChecks mountChecks,
+            Supplier<List<WritableIcebergCatalog>> peerCatalogs) {
+        super(calls, metastore, storage, footers);
+        visibility = new WriteVisibility(storage, root, mountChecks);
+        this.peerCatalogs = peerCatalogs;
+    }
+
+    @Override
+    public ChangeHandle beginCreateSchema(String key, String schema, SaveMode mode) {
+        CatalogChecks.checkNameLength(schema);
+        if (schema.contains(".")) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "Nested namespaces such as '%s' are not supported".formatted(schema));
+        }
+        return createHandle(key, schema, new SchemaChange.CreateSchema(schema, mode));
+    }
+
+    @Override
+    public ChangeHandle beginDropSchema(String key, String schema, List<String> relations) {
+        List<CatalogChange> drops = relations.stream()
+                .map(relation -> new QualifiedName(schema, relation))
+                .flatMap(name -> planTableDrop(key, name).or(() -> planViewDrop(name)).stream())
+                .toList();
+        SchemaChange.DropSchema change = new SchemaChange.DropSchema(schema, drops);
+        calls.run("list the tables of " + schema, () -> change.checkNamesAreLowerCase(metastore.get()));
+        return createHandle(key, schema, change);
+    }
+
+    @Override
+    public WritePlan beginCreateTable(
+            String key,
+            String schema,
+            String table,
+            TableDefinition definition,
+            SaveMode mode,
+            Collection<Table> sources) {
+        QualifiedName name = new QualifiedName(schema, table);
+        CatalogChecks.checkNameLength(table);
+        TableMetadata existing = findMetadata(name).orElse(null);
+        Optional<TableMetadata> source = existing == null
+                ? Optional.empty()
+                : IcebergSnapshot.findVersions(sources, existing)
+                        .min(Comparator.comparingLong(TableMetadata::lastUpdatedMillis));
+        TableMetadata replaced = mode == SaveMode.REPLACE ? source.orElse(existing) : null;
+        String location = chooseLocation(key, name, definition, existing);
+        boolean ownsLocation = location.endsWith(key);
+        TableMetadata empty = TableDefinitions.createMetadata(definition, replaced, location, ownsLocation);
+        String directory = IcebergLocations.getWriteDirectory(empty, key);
+        return createPlan(
+                key,
+                empty,
+                new CreateTable(
+                        TableIdentity.of(name, replaced),
+                        directory,
+                        FileLayout.of(empty),
+                        definition,
+                        mode,
+                        location,
+                        ownsLocation,
+                        source.isPresent()));
+    }
+
+    private String chooseLocation(
+            String key, QualifiedName name, TableDefinition definition, @Nullable TableMetadata existing) {
+        String requested = definition.location();
+        if (existing != null) {
+            if (requested != null
+                    && !IcebergLocations.normalize(requested).equals(IcebergLocations.normalize(existing.location()))) {
+                throw TableLocations.createError(requested, "is not that of the replaced table");
+            }
+            return existing.location();
+        }
+        String chosen = calls.call(
+                "choose a location for " + name,
+                () -> metastore.get().chooseLocation(key, name, TableDefinitions.createSchema(definition, null)));
+        return requested == null
+                ? chosen
+                : new TableLocations(storage, metastore.get().getLocationRoot(chosen)).checkLocation(requested);
+    }
+
+    @Override
+    public WritePlan beginInsert(String key, String schema, String table) {
+        QualifiedName name = new QualifiedName(schema, table);
+        TableMetadata base = getMetadata(name);
+
+        return createPlan(
+                key,
+                base,
+                new InsertRows(
+                        TableIdentity.of(name, base),
+                        IcebergLocations.getWriteDirectory(base, key),
+                        FileLayout.of(base)));
+    }
+
+    private WritePlan createPlan(String key, TableMetadata table, FileWrite change) {
+        if (table.schema().columns().stream().anyMatch(field -> field.writeDefault() != null)) {
+            throw IcebergTypes.createUnsupportedError("writes to columns that have default values");
+        }
+        TableDefinitions.checkWritable(table);
+        visibility.createMarker(change.directory());
+        return new WritePlan(
+                createHandle(key, change.table().name(), change),
+                TableDefinitions.describeColumns(change.layout().getFileSchema()),
+                PartitionFields.toExpressions(table.spec()).stream()
+                        .filter(expression -> !(expression instanceof Expression.Literal))
+                        .toList(),
+                SortFields.toSortKeys(table));
+    }
+
+    @Override
+    public Optional<ChangeHandle> beginDeleteFiles(String key, Table table, Expression filter) {
+        QualifiedName name = getName(table);
+        TableMetadata base = getSnapshot(table).getMetadata();
+        TableDefinitions.checkWritable(base);
+        DeleteWholeFiles change = new DeleteWholeFiles(
+                TableIdentity.of(name, base),
+                IcebergLocations.getWriteDirectory(base, key),
+                base.currentSchemaId(),
+                RowFilter.of((StoredTable) table, filter));
+        return calls.callOnce("read the manifests of " + name, () -> change.selectFiles(base, reader))
+                .map(_ -> createHandle(key, name, change));
+    }
+
+    @Override
+    public WritePlan beginRowChange(String key, RowChange change) {
+        QualifiedName name = getName(change.target());
+        TableMetadata base = getSnapshot(change.target()).getMetadata();
+        if (base.formatVersion() == 1) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "Changing single rows needs format_version 2, which ALTER TABLE %s SET PROPERTIES can set"
+                            .formatted(name));
+        }
+        // A second reference to the table may read any of its rows.
+        Expression filter =
+                IcebergSnapshot.findVersions(change.sources(), base).count() > 1 ? Expression.TRUE : change.filter();
+        return createPlan(
+                key,
+                base,
+                new ChangeRows(
+                        TableIdentity.of(name, base),
+                        IcebergLocations.getWriteDirectory(base, key),
+                        FileLayout.ofReplacedRows(base),
+                        change.kind(),
+                        RowFilter.of((StoredTable) change.target(), filter)));
+    }
+
+    @Override
+    public ChangeHandle beginAlterTable(String key, String schema, String table, TableAlteration alteration) {
+        return beginTableChange(key, schema, table, (identity, _) -> new AlterTable(identity, alteration));
+    }
+
+    @Override
+    public Compaction beginOptimize(String key, Table table, Expression filter, long thresholdBytes) {
+        IcebergSnapshot snapshot = getSnapshot(table);
+        StoredTable stored = (StoredTable) table;
+        RewriteFiles.Plan plan = calls.callOnce(
+                "read the manifests of " + getName(table),
+                () -> RewriteFiles.plan(
+                        key,
+                        getName(table),
+                        snapshot.getMetadata(),
+                        RowFilter.of(stored, filter),
+                        thresholdBytes,
+                        reader));
+        return new Compaction(
+                createPlan(key, snapshot.getMetadata(), plan.change()),
+                new StoredTable(stored.handle(), snapshot.retainFiles(plan.locations()), stored.session()));
+    }
+
+    @Override
+    public ChangeHandle beginExpireSnapshots(
+            String key, String schema, String table, long cutoffEpochMillis, int retainedCount) {
+        return beginTableChange(key, schema, table, (identity, base) -> {
+            checkMaintainable(key, identity.name(), base);
+            return new ExpireSnapshots(identity, base.metadataFileLocation(), cutoffEpochMillis, retainedCount);
+        });
+    }
+
+    @Override
+    public ChangeHandle beginRemoveOrphanFiles(String key, String schema, String table, Duration minimumAge) {
+        return beginTableChange(key, schema, table, (identity, base) -> {
+            checkMaintainable(key, identity.name(), base);
+            return new RemoveOrphanFiles(identity, minimumAge.toMillis());
+        });
+    }
+
+    @Override
+    public ChangeHandle beginRollback(String key, String schema, String table, long snapshotId) {
+        return beginTableChange(key, schema, table, (identity, _) -> new RollBackTable(identity, snapshotId));
+    }
+
+    private ChangeHandle beginTableChange(
+            String key,
+            String schema,
+            String table,
+            BiFunction<TableIdentity, TableMetadata, TableChange> createChange) {
+        QualifiedName name = new QualifiedName(schema, table);
+        TableMetadata base = getMetadata(name);
+        TableDefinitions.checkWritable(base);
+        return createHandle(key, name, createChange.apply(TableIdentity.of(name, base), base));
+    }
+
+    private void checkMaintainable(String key, QualifiedName name, TableMetadata table) {
+        CatalogChecks.checkAllowsDeletion(name, table);
+        checkCanDelete(key, table);
+    }
+
+    /** Files are deleted after the commit, so a missing right to delete must fail the statement before it. */
+    private void checkCanDelete(String key, TableMetadata table) {
+        storage.deleteFiles(List.of(IcebergLocations.getWriteDirectory(table, key)));
+    }
+
+    @Override
+    public ChangeHandle beginDropTable(String key, String schema, String table) {
+        QualifiedName name = new QualifiedName(schema, table);
+        return createHandle(
+                key, name, planTableDrop(key, name).orElseThrow(() -> CatalogChecks.createMissingError("Table", name)));
+    }
+
+    private Optional<CatalogChange> planTableDrop(String key, QualifiedName name) {
+        return findDamagedPointer(name, Kind.TABLE)
+                .<CatalogChange>map(DropDamagedRelation::new)
+                .or(() -> findMetadata(name).map(table -> planDrop(key, name, table)));
+    }
+
+    private Optional<CatalogChange> planViewDrop(QualifiedName name) {
+        return findDamagedPointer(name, Kind.VIEW)
+                .<CatalogChange>map(DropDamagedRelation::new)
+                .or(() -> findViewMetadata(name).map(view -> planDrop(name, view)));
+    }
+
+    private MoveRelation planDrop(String key, QualifiedName name, TableMetadata table) {
+        return new MoveRelation(
+                Kind.TABLE,
+                name,
+                table.uuid(),
+                null,
+                TableDefinitions.findOwnedDirectory(table).orElse(null),
+                deletesFiles(key, table) ? table.metadataFileLocation() : null);
+    }
+
+    /** A REST catalog can drop a table whose storage Bobbin does not support. */
+    private boolean deletesFiles(String key, TableMetadata table) {
+        if (!IcebergLocations.allowsDeletion(table)) {
+            return false;
+        }
+        try {
+            checkCanDelete(key, table);
+            return true;
+        } catch (BobbinException e) {
+            if (metastore.get().hasLedger() || !e.getFailure().hasCode(StandardErrorCode.NOT_SUPPORTED)) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    private static MoveRelation planDrop(QualifiedName name, ViewMetadata view) {
+        return new MoveRelation(
+                Kind.VIEW,
+                name,
+                view.uuid(),
+                null,
+                IcebergViews.findOwnedDirectory(view).orElse(null),
+                null);
+    }
+
+    @Override
+    public ChangeHandle beginRenameTable(String key, String schema, String table, String newSchema, String newTable) {
+        QualifiedName name = new QualifiedName(schema, table);
+        return createHandle(
+                key,
+                name,
+                new MoveRelation(
+                        Kind.TABLE,
+                        name,
+                        getMetadata(name).uuid(),
+                        new QualifiedName(newSchema, newTable),
+                        null,
+                        null));
+    }
+
+    @Override
+    public ChangeHandle beginCreateView(String key, String schema, String name, View view, SaveMode mode) {
+        QualifiedName viewName = new QualifiedName(schema, name);
+        calls.run("prepare view " + viewName, () -> metastore.get().checkViewsSupported());
+        visibility.createRootMarker();
+        String metadataLocation = findViewMetadata(viewName)
+                .map(ViewMetadata::metadataFileLocation)
+                .orElse(null);
+        return createHandle(key, viewName, new ViewChange.CreateView(viewName, metadataLocation, view, mode));
+    }
+
+    @Override
+    public ChangeHandle beginDropView(String key, String schema, String name) {
+        QualifiedName viewName = new QualifiedName(schema, name);
+        return createHandle(
+                key,
+                viewName,
+                planViewDrop(viewName).orElseThrow(() -> CatalogChecks.createMissingError("View", viewName)));
+    }
+
+    @Override
+    public ChangeHandle beginRenameView(String key, String schema, String name, String newSchema, String newName) {
+        QualifiedName viewName = new QualifiedName(schema, name);
+        return createHandle(
+                key,
+                viewName,
+                new MoveRelation(
+                        Kind.VIEW,
+                        viewName,
+                        getViewMetadata(viewName).uuid(),
+                        new QualifiedName(newSchema, newName),
+                        null,
+                        null));
+    }
+
+    @Override
+    public ChangeHandle beginCommentView(String key, String schema, String name, TableAlteration.SetComment comment) {
+        QualifiedName viewName = new QualifiedName(schema, name);
+        ViewMetadata view = getViewMetadata(viewName);
+        return createHandle(
+                key, viewName, new ViewChange.CommentView(viewName, view.metadataFileLocation(), view.uuid(), comment));
+    }
+
+    @Override
+    public Optional<Long> findClientCommit(String schema, String table, ClientKey clientKey) {
+        return findMetadata(new QualifiedName(schema, table))
+                .flatMap(found -> new ClientCommits(found).findRowCount(clientKey));
+    }
+
+    @Override
+    public ChangeHandle addClientKey(ChangeHandle change, ClientKey clientKey) {
+        return new ChangeHandle(
+                change.catalog(),
+                change.target(),
+                change.idempotencyKey(),
+                RecordCodec.encodePlan(new ChangePayload(decodePayload(change).change(), clientKey)));
+    }
+
+    @Override
+    public TableWriter openWriter(ChangeHandle change, long memoryLimitBytes) {
+        FileWrite write = (FileWrite) decodePayload(change).change();
+        visibility.checkMarker(write.directory());
+        return write instanceof ChangeRows
+                ? new RowChangeWriter(storage, write.directory(), write.layout(), memoryLimitBytes)
+                : new IcebergWriter(storage, write.directory(), write.layout(), memoryLimitBytes);
+    }
+
+    @Override
+    public CommitResult commit(ChangeHandle change, List<byte[]> files, CommitFence fence) {
+        Metastore connected = calls.call("connect", metastore);
+        ChangePayload payload = decodePayload(change);
+        Optional<BobbinException> error = switch (payload.change()) {
+            case FileWrite write -> findStorageError(change.idempotencyKey(), write, decodeFiles(files), fence);
+            case SchemaChange.DropSchema drop
+            when !connected.hasLedger() && !drop.drops().isEmpty() && !fence.mayHavePassed() ->
+                calls.call("prepare a commit", () -> drop.findNotEmptyError(connected));
+            default -> Optional.empty();
+        };
+        if (error.isPresent()) {
+            return new CommitResult.Rejected(error.get());
+        }
+        Map<String, CatalogChange> steps = payload.getSteps(change.idempotencyKey());
+        Map<String, ChangeOutcome> outcomes = new HashMap<>();
+        // With a ledger, the last step commits the others.
+        (connected.hasLedger() ? Map.of(change.idempotencyKey(), payload.change()) : steps)
+                .forEach((key, step) -> outcomes.put(
+                        key,
+                        new Committer(connected, storage, reader, calls, key, step, payload.clientKey())
+                                .commit(decodeFiles(files), fence)));
+        PeerCatalogs peers = ClusterCatalogs.createForCommit(peerCatalogs.get());
+        if (!connected.hasLedger()) {
+            FileCleaner cleaner = new FileCleaner(connected, storage, peers);
+            steps.forEach((key, step) -> purgeEarly(cleaner, key, step, requireNonNull(outcomes.get(key))));
+        }
+        ChangeOutcome outcome = requireNonNull(outcomes.get(change.idempotencyKey()));
+        if (outcome.rejection() != null) {
+            steps.keySet()
+                    .forEach(key -> outcomes.computeIfAbsent(
+                            key,
+                            _ -> calls.call("read its ledger", () -> connected.findOutcome(key))
+                                    .orElse(outcome)));
+            return new CommitResult.Rejected(
+                    new BobbinException(addCompletedDrops(outcome.rejection(), steps, outcomes), null));
+        }
+        List<String> warnings;
+        try {
+            warnings = calls.call(
+                    "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage, peers));
+        } catch (BobbinException e) {
+            if (payload.change() instanceof RemoveOrphanFiles) {
+                if (!CatalogCalls.isPermanent(e)) {
+                    throw e;
+                }
+                return new CommitResult.Rejected(e);
+            }
+            warnings = List.of(
+                    "The snapshots are expired, but the deletion of their files is incomplete: %s. Repeat the statement once that is resolved, or run remove_orphan_files"
+                            .formatted(e.getMessage()));
+        }
+        warnings.forEach(warning -> LOG.warn("{}: {}", change.target(), warning));
+        return new CommitResult.Committed(outcome.rowCount(), warnings);
+    }
+
+    /** The drops of a schema's tables and views stay committed if the drop of the schema is rejected. */
+    private static Failure addCompletedDrops(
+            Failure rejection, Map<String, CatalogChange> steps, Map<String, ChangeOutcome> outcomes) {
+        List<String> names = steps.entrySet().stream()
+                .filter(step -> requireNonNull(outcomes.get(step.getKey())).rejection() == null)
+                .map(step -> step.getValue() instanceof DropDamagedRelation damaged
+                        ? damaged.pointer().name()
+                        : ((MoveRelation) step.getValue()).name())
+                .map(QualifiedName::toString)
+                .toList();
+        return names.isEmpty()
+                ? rejection
+                : rejection.withMessage("%s. The statement has dropped %d of its tables and views: %s"
+                        .formatted(rejection.message(), names.size(), String.join(", ", names)));
+    }
+
+    /** Without a ledger, the clean-up knows only the statement's outcome, and not that of each table of a schema. */
+    private void purgeEarly(FileCleaner cleaner, String key, CatalogChange step, ChangeOutcome outcome) {
+        if (step instanceof MoveRelation move && outcome.rejection() == null) {
+            try {
+                calls.run("delete the files of " + move.name(), () -> cleaner.purgeFiles(key, move, true));
+            } catch (BobbinException e) {
+                LOG.warn("Leaving the files of {} to the clean-up: {}", move.name(), e.getMessage());
+            }
+        }
+    }
+
+    /** Returns why {@code files} must be rejected. It throws if they cannot be committed now, but an earlier call may succeed. */
+    private Optional<BobbinException> findStorageError(
+            String key, FileWrite write, List<WrittenFile> files, CommitFence fence) {
+        if (!visibility.hasMarker(write.directory()) && !wasDropped(write.table())) {
+            visibility.checkMarker(write.directory());
+        }
+        if (!fence.mayHavePassed()) {
+            return visibility
+                    .findInvisibleFile(files)
+                    .map(error -> wasDropped(write.table())
+                            ? CatalogChecks.createMissingError(
+                                    "Table", write.table().name())
+                            : error);
+        }
+        // An earlier call has seen the files, but a restore may have removed them together with the ledger's entry.
+        if (metastore.get().hasLedger()) {
+            Optional<BobbinException> error = visibility.findInvisibleFile(files);
+            if (error.isPresent()
+                    && calls.call("read its ledger", () -> metastore.get().findOutcome(key))
+                            .isEmpty()
+                    && !wasDropped(write.table())) {
+                throw error.get();
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** A drop also deletes the files of the table's running writes. */
+    private boolean wasDropped(TableIdentity table) {
+        return table.uuid() != null
+                && findMetadata(table.name()).filter(table::matches).isEmpty();
+    }
+
+    @Override
+    public void cleanUp(ChangeHandle change, List<byte[]> keptFiles, boolean committed) {
+        decodePayload(change)
+                .getSteps(change.idempotencyKey())
+                .forEach((key, step) -> calls.run(
+                        "remove the unused files of " + change,
+                        () -> new FileCleaner(
+                                        metastore.get(), storage, ClusterCatalogs.createForCleanUp(peerCatalogs.get()))
+                                .cleanUp(key, step, decodeFiles(keptFiles), committed)));
+    }
+
+    private static IcebergSnapshot getSnapshot(Table table) {
+        return IcebergSnapshot.find(table)
+                .orElseThrow(() -> new BobbinException(
+                        StandardErrorCode.NOT_SUPPORTED, "Table '%s' is read-only".formatted(getName(table))));
+    }
+
+    private static QualifiedName getName(Table table) {
+        return new QualifiedName(table.getHandle().schema(), table.getHandle().table());
+    }
+
+    private ViewMetadata getViewMetadata(QualifiedName name) {
+        return findViewMetadata(name).orElseThrow(() -> CatalogChecks.createMissingError("View", name));
+    }
+
+    private TableMetadata getMetadata(QualifiedName name) {
+        return findMetadata(name).orElseThrow(() -> CatalogChecks.createMissingError("Table", name));
+    }
+
+    private ChangeHandle createHandle(String key, Object target, CatalogChange change) {
+        return new ChangeHandle(
+                calls.catalog(),
+                calls.catalog() + "." + target,
+                key,
+                RecordCodec.encodePlan(new ChangePayload(change, null)));
+    }
+
+    private static ChangePayload decodePayload(ChangeHandle change) {
+        return RecordCodec.decodePlan(change.payload(), ChangePayload.class);
+    }
+
+    private static List<WrittenFile> decodeFiles(List<byte[]> files) {
+        return files.stream()
+                .map(file -> RecordCodec.decode(file, WrittenFile.class))
+                .toList();
+    }
+}

@@ -1,0 +1,73 @@
+package dev.bobbin.connectors.iceberg.change;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.schema.NameChanges;
+import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
+import dev.bobbin.connectors.iceberg.writer.FileLayout;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.write.SaveMode;
+import java.util.UUID;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * Creates or replaces a table together with its rows.
+ *
+ * @param ownsLocation whether no other table can have files in {@code location}
+ * @param readsReplacedTable whether the rows are computed from the table that they replace
+ */
+public record CreateTable(
+        TableIdentity table,
+        String directory,
+        FileLayout layout,
+        TableDefinition definition,
+        SaveMode mode,
+        String location,
+        boolean ownsLocation,
+        boolean readsReplacedTable)
+        implements FileWrite {
+    @Override
+    public CommitDecision decideUpdate(CommitAttempt attempt) {
+        Metastore metastore = attempt.metastore();
+        TableMetadata base =
+                mode == SaveMode.FAIL ? null : metastore.findTable(table.name()).orElse(null);
+        if (base != null && mode == SaveMode.IGNORE) {
+            return CommitDecision.NO_EFFECT;
+        }
+        if (base == null) {
+            try {
+                CatalogChecks.checkNameAvailable(metastore, table.name());
+            } catch (BobbinException e) {
+                // Another statement can create the table between the two reads of the catalog.
+                if (mode == SaveMode.IGNORE && metastore.findTable(table.name()).isPresent()) {
+                    return CommitDecision.NO_EFFECT;
+                }
+                throw e;
+            }
+        }
+        TableMetadata empty = TableDefinitions.createMetadata(definition, base, location, ownsLocation);
+        boolean sameTable = base == null ? table.uuid() == null : table.matches(base);
+        if (!sameTable
+                || !empty.schema().sameSchema(layout.getSchema())
+                || !empty.spec().compatibleWith(layout.getSpec())) {
+            throw CatalogChecks.createConflictError(table.name());
+        }
+        if (base != null && readsReplacedTable && !table.hasSameRows(base)) {
+            throw CatalogChecks.createRowConflictError(table.name());
+        }
+        if (base != null) {
+            CatalogChecks.checkPartitionFieldNames(metastore, base, empty);
+            empty = NameChanges.recordNames(base, empty, attempt.newFiles());
+        } else if (metastore.hasLedger()) {
+            // The metadata file of a failed attempt must not look like that of another table with the same data files.
+            empty = TableMetadata.buildFrom(empty)
+                    .assignUUID(UUID.nameUUIDFromBytes(attempt.key().getBytes(UTF_8))
+                            .toString())
+                    .discardChanges()
+                    .build();
+        }
+        return attempt.appendFiles(table.name(), base, empty, empty.spec());
+    }
+}

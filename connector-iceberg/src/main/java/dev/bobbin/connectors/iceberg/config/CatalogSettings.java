@@ -1,0 +1,205 @@
+package dev.bobbin.connectors.iceberg.config;
+
+import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
+import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
+import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
+import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore;
+import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
+import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.core.config.ConfigKey;
+import dev.bobbin.core.config.ConfigurationException;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.OutageRetry;
+import dev.bobbin.filesystem.S3Storage;
+import dev.bobbin.filesystem.StorageConfig;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.spi.registry.CatalogConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Creates one configured catalog from its keys. */
+record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final String SQLITE_PREFIX = "jdbc:sqlite:";
+    private static final List<ConfigKey<String>> JDBC_SECRET_KEYS =
+            List.of(IcebergConfig.CATALOG_URI, IcebergConfig.JDBC_PASSWORD);
+
+    WritableIcebergCatalog createCatalog(FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
+        FileStorage storage = StorageConfig.createStorage(config);
+        return switch (config.getValue(CatalogConfig.TYPE)) {
+            case "iceberg" -> createDirectoryCatalog(storage, footers, peers);
+            case "iceberg-jdbc" -> createJdbcCatalog(storage, footers, peers);
+            case "iceberg-rest" -> createRestCatalog(storage, footers, peers);
+            default -> throw config.createError(CatalogConfig.TYPE, "iceberg, iceberg-jdbc or iceberg-rest");
+        };
+    }
+
+    /** Returns whether other engines can register existing tables in the catalog. */
+    boolean acceptsRegistrations() {
+        return List.of("iceberg-jdbc", "iceberg-rest").contains(config.getValue(CatalogConfig.TYPE));
+    }
+
+    CatalogBackup createBackup() {
+        return switch (config.getValue(CatalogConfig.TYPE)) {
+            case "iceberg" ->
+                new CatalogBackup(
+                        createDirectoryStore(),
+                        StorageConfig.createStorage(config),
+                        createWarehouse(StorageConfig.getRoot(config), true),
+                        createCalls(List.of()));
+            case "iceberg-jdbc" -> {
+                CatalogCalls calls = createCalls(JDBC_SECRET_KEYS);
+                FileStorage storage = StorageConfig.createStorage(config);
+                yield new CatalogBackup(
+                        calls.call("connect", createJdbcConnector(storage, true)),
+                        storage,
+                        createWarehouse(findRoot(), false),
+                        calls);
+            }
+            default -> throw config.createError(CatalogConfig.TYPE, "iceberg or iceberg-jdbc for a backup");
+        };
+    }
+
+    private @Nullable String findRoot() {
+        return config.findValue(StorageConfig.LOCATION)
+                .map(_ -> StorageConfig.getRoot(config))
+                .orElse(null);
+    }
+
+    private PointerStore createDirectoryStore() {
+        String warehouse = StorageConfig.getRoot(config);
+        if (S3Storage.isS3Location(warehouse)) {
+            throw config.createError(
+                    StorageConfig.LOCATION,
+                    "a directory; tables on S3 need a catalog of type iceberg-jdbc or iceberg-rest");
+        }
+        Path path = Path.of(warehouse);
+        return new DirectoryPointerStore(
+                path, mountChecks.createCheck(config.name(), path, () -> DirectoryPointerStore.findIdentity(path)));
+    }
+
+    private WritableIcebergCatalog createDirectoryCatalog(
+            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
+        String warehouse = StorageConfig.getRoot(config);
+        PointerStore store = createDirectoryStore();
+        return new WritableIcebergCatalog(
+                createCalls(List.of()),
+                () -> new PointerMetastore(store, new StorageFileIo(storage), createWarehouse(warehouse, true)),
+                storage,
+                footers,
+                warehouse,
+                mountChecks,
+                peers);
+    }
+
+    private Warehouse createWarehouse(@Nullable String root, boolean holdsAllTables) {
+        return new Warehouse(config.getKeyName(StorageConfig.LOCATION), root, holdsAllTables);
+    }
+
+    private Supplier<PointerStore> createJdbcConnector(FileStorage storage, boolean mustExist) {
+        String uri = config.getValue(IcebergConfig.CATALOG_URI);
+        if (!uri.startsWith("jdbc:postgresql:") && !uri.startsWith(SQLITE_PREFIX)) {
+            throw config.createError(IcebergConfig.CATALOG_URI, "a JDBC URL of PostgreSQL or SQLite");
+        }
+        // Each driver ignores the other's properties. Below EXTRA, a power loss can bring back SQLite's journal and
+        // undo a commit.
+        Map<String, String> properties = new TreeMap<>(Map.of(
+                "jdbc.socketTimeout",
+                String.valueOf(TIMEOUT.toSeconds()),
+                "jdbc.synchronous",
+                "EXTRA",
+                "jdbc.busy_timeout",
+                String.valueOf(TIMEOUT.toMillis())));
+        config.findValue(IcebergConfig.JDBC_USER).ifPresent(user -> properties.put("jdbc.user", user));
+        config.findValue(IcebergConfig.JDBC_PASSWORD).ifPresent(password -> properties.put("jdbc.password", password));
+        String registeredName =
+                config.findValue(IcebergConfig.JDBC_CATALOG_NAME).orElse(config.name());
+        Runnable mountCheck = uri.startsWith(SQLITE_PREFIX) ? createSqliteCheck(uri) : () -> {};
+        String root = findRoot();
+        return () -> {
+            mountCheck.run();
+            if (mustExist && !JdbcPointerStore.hasCatalog(registeredName, uri, properties)) {
+                throw new ConfigurationException("The database has no catalog '%s'; check %s and %s"
+                        .formatted(
+                                registeredName,
+                                config.getKeyName(IcebergConfig.CATALOG_URI),
+                                config.getKeyName(IcebergConfig.JDBC_CATALOG_NAME)));
+            }
+            return new JdbcPointerStore(registeredName, uri, properties, root, storage);
+        };
+    }
+
+    private WritableIcebergCatalog createJdbcCatalog(
+            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
+        Supplier<PointerStore> connector = createJdbcConnector(storage, false);
+        String warehouse = findRoot();
+        return new WritableIcebergCatalog(
+                createCalls(JDBC_SECRET_KEYS),
+                () -> new PointerMetastore(
+                        connector.get(), new StorageFileIo(storage), createWarehouse(warehouse, false)),
+                storage,
+                footers,
+                warehouse,
+                mountChecks,
+                peers);
+    }
+
+    /** The driver creates a missing database file. */
+    private Runnable createSqliteCheck(String uri) {
+        Path file = Path.of(uri.substring(SQLITE_PREFIX.length()).replaceAll("^file:|\\?.*", ""));
+        return mountChecks.createCheck(
+                config.name(), file, () -> file.toFile().length() > 0 ? Optional.of("sqlite") : Optional.empty());
+    }
+
+    private WritableIcebergCatalog createRestCatalog(
+            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
+        String uri = config.getValue(IcebergConfig.CATALOG_URI);
+        if (!uri.startsWith("http://") && !uri.startsWith("https://")) {
+            throw config.createError(IcebergConfig.CATALOG_URI, "an HTTP or HTTPS URL");
+        }
+        String timeoutMillis = String.valueOf(TIMEOUT.toMillis());
+        Map<String, String> properties = new TreeMap<>(Map.of(
+                "uri",
+                uri,
+                "rest-metrics-reporting-enabled",
+                "false",
+                // The default takes 31 s for a table whose load always fails. CatalogCalls waits for the end of an
+                // outage.
+                "rest.client.max-retries",
+                "2",
+                "rest.client.connection-timeout-ms",
+                timeoutMillis,
+                "rest.client.socket-timeout-ms",
+                timeoutMillis));
+        config.findValue(IcebergConfig.REST_WAREHOUSE).ifPresent(warehouse -> properties.put("warehouse", warehouse));
+        config.findValue(IcebergConfig.REST_TOKEN)
+                .ifPresent(token -> properties.putAll(Map.of("token", token, "token-refresh-enabled", "false")));
+        return new WritableIcebergCatalog(
+                createCalls(List.of(IcebergConfig.REST_TOKEN)),
+                () -> new RestMetastore(config.name(), properties, new StorageFileIo(storage)),
+                storage,
+                footers,
+                null,
+                mountChecks,
+                peers);
+    }
+
+    private CatalogCalls createCalls(List<ConfigKey<String>> secretKeys) {
+        List<String> secrets = secretKeys.stream()
+                .flatMap(key -> config.findValue(key).stream())
+                .filter(secret -> !secret.isEmpty())
+                .toList();
+        return new CatalogCalls(config.name(), secrets, new OutageRetry(config.getValue(StorageConfig.OUTAGE_TIMEOUT)));
+    }
+}

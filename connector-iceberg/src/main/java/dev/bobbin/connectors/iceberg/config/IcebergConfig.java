@@ -1,0 +1,27 @@
+package dev.bobbin.connectors.iceberg.config;
+
+import dev.bobbin.core.config.ConfigKey;
+import java.util.List;
+
+/** The keys of an Iceberg catalog, besides those of its storage. */
+public final class IcebergConfig {
+    public static final ConfigKey<String> CATALOG_URI =
+            ConfigKey.ofString("catalog.<name>.uri", null, "JDBC or HTTP URL of an Iceberg catalog.");
+    public static final ConfigKey<String> JDBC_CATALOG_NAME = ConfigKey.ofString(
+            "catalog.<name>.jdbc.catalog-name",
+            null,
+            "Name under which a JDBC catalog registers its tables, if not <name>.");
+    public static final ConfigKey<String> JDBC_USER =
+            ConfigKey.ofString("catalog.<name>.jdbc.user", null, "Database user of a JDBC catalog.");
+    public static final ConfigKey<String> JDBC_PASSWORD =
+            ConfigKey.ofString("catalog.<name>.jdbc.password", null, "Database password of a JDBC catalog.");
+    public static final ConfigKey<String> REST_WAREHOUSE =
+            ConfigKey.ofString("catalog.<name>.rest.warehouse", null, "Warehouse to request from a REST catalog.");
+    public static final ConfigKey<String> REST_TOKEN =
+            ConfigKey.ofString("catalog.<name>.rest.token", null, "Bearer token for a REST catalog.");
+
+    static final List<ConfigKey<?>> KEYS =
+            List.of(CATALOG_URI, JDBC_CATALOG_NAME, JDBC_USER, JDBC_PASSWORD, REST_WAREHOUSE, REST_TOKEN);
+
+    private IcebergConfig() {}
+}

@@ -1,0 +1,74 @@
+package dev.bobbin.connectors.iceberg.config;
+
+import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
+import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.core.config.ConfigKey;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.ConfigurationException;
+import dev.bobbin.filesystem.StorageConfig;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.spi.registry.CatalogConfig;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Connector;
+import dev.bobbin.spi.registry.ConnectorContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Creates the Iceberg catalogs, and tells each which others may share its files. */
+public final class IcebergConnector implements Connector {
+    @Override
+    public List<String> getCatalogTypes() {
+        return List.of("iceberg", "iceberg-jdbc", "iceberg-rest");
+    }
+
+    @Override
+    public List<ConfigKey<?>> getConfigKeys() {
+        return Stream.concat(StorageConfig.KEYS.stream(), IcebergConfig.KEYS.stream())
+                .toList();
+    }
+
+    @Override
+    public Map<String, Catalog> createCatalogs(List<CatalogConfig> configs, ConnectorContext context) {
+        FooterCache footers = context.getSharedInstance(FooterCache.class, FooterCache::new);
+        Map<String, WritableIcebergCatalog> catalogs = new TreeMap<>();
+        Set<String> sharedNames = new TreeSet<>();
+        for (CatalogConfig config : configs) {
+            String name = config.name();
+            CatalogSettings settings = new CatalogSettings(config, context.getMountChecks());
+            catalogs.put(
+                    name,
+                    settings.createCatalog(
+                            footers,
+                            () -> catalogs.entrySet().stream()
+                                    .filter(peer -> !peer.getKey().equals(name))
+                                    // Either catalog may hold the registration, and the other one the original.
+                                    .filter(peer -> sharedNames.contains(name) || sharedNames.contains(peer.getKey()))
+                                    .map(Map.Entry::getValue)
+                                    .toList()));
+            if (settings.acceptsRegistrations()) {
+                sharedNames.add(name);
+            }
+        }
+        return Map.copyOf(catalogs);
+    }
+
+    /** The backup refuses a catalog that does not exist yet, which is how an empty mount point looks. */
+    public static CatalogBackup createBackup(Configuration configuration, String name) {
+        if (!CatalogLoader.findCatalogNames(configuration).contains(name)) {
+            throw new ConfigurationException("The configuration has no catalog '%s'".formatted(name));
+        }
+        MountChecks existenceChecks = (_, path, identityReader) -> () -> {
+            if (identityReader.get().isEmpty()) {
+                throw new ConfigurationException(
+                        "Catalog '%s' does not exist at %s; check that it is mounted".formatted(name, path));
+            }
+        };
+        return new CatalogSettings(new CatalogConfig(name, configuration), existenceChecks).createBackup();
+    }
+}

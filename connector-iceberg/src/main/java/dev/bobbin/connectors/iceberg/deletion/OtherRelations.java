@@ -1,0 +1,222 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
+import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
+import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.spi.ConnectorErrorCode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.view.ViewMetadataParser;
+import org.jspecify.annotations.Nullable;
+
+/** The other tables and views that may have files in a table's directories, or refer to its files. */
+final class OtherRelations {
+    /** Another table or view may use the files, and its metadata cannot be read. */
+    static final class UnreadableException extends RuntimeException {
+        UnreadableException(Object relation, @Nullable RuntimeException cause) {
+            super(
+                    "%s may use them, and its metadata cannot be read%s"
+                            .formatted(relation, cause == null ? "" : ": " + cause.getMessage()),
+                    cause);
+        }
+    }
+
+    private static final int MAX_RELOAD_COUNT = 3;
+
+    private final RealLocations realLocations = new RealLocations();
+    private final FileStorage storage;
+    private final FileIO io;
+    private final TableMetadata table;
+    private final List<ListedRelation> neighbors = new ArrayList<>();
+    private final List<ListedRelation> importers = new ArrayList<>();
+    private final Map<String, String> foreignUuids;
+
+    /**
+     * @param relations those of the catalog and its peers, without the table's own entry
+     * @param foreignUuids by location, of the metadata files of other tables and views in the table's metadata directory
+     */
+    OtherRelations(
+            FileStorage storage,
+            TableMetadata table,
+            List<ListedRelation> relations,
+            Map<String, String> foreignUuids) {
+        this.storage = storage;
+        io = new StorageFileIo(storage);
+        this.table = table;
+        this.foreignUuids = foreignUuids;
+        Set<String> uuids = new HashSet<>(foreignUuids.values());
+        Set<String> directories = IcebergLocations.getFileDirectories(table);
+        for (ListedRelation listed : relations) {
+            RelationSummary relation = listed.summary();
+            if (relation.isUnavailable()
+                    || hasSameUuid(relation)
+                    || uuids.contains(relation.uuid())
+                    || overlaps(relation, directories)) {
+                neighbors.add(listed);
+            } else if (relation.mayImportFiles()) {
+                importers.add(listed);
+            }
+        }
+    }
+
+    /** Returns whether the catalog has the table itself under another name. */
+    boolean includesSameTable() {
+        return neighbors.stream().map(ListedRelation::summary).anyMatch(this::hasSameUuid);
+    }
+
+    boolean sharesDirectories() {
+        return !neighbors.isEmpty() || !foreignUuids.isEmpty();
+    }
+
+    /**
+     * Returns those of {@code locations} that another table or view refers to.
+     *
+     * @throws UnreadableException if that is unknown
+     */
+    Set<String> selectUsed(Collection<String> locations) {
+        Set<String> used = new HashSet<>();
+        if (locations.isEmpty() || (!sharesDirectories() && importers.isEmpty())) {
+            return used;
+        }
+        ListMultimap<String, String> candidates = Multimaps.index(locations, realLocations::resolveFile);
+        Consumer<String> markUsed = location -> used.addAll(candidates.get(realLocations.resolveFile(location)));
+        foreignUuids.keySet().forEach(markUsed);
+        neighbors.forEach(neighbor -> forEachFile(neighbor, markUsed));
+        importers.forEach(importer -> forEachFileOfImporter(importer, markUsed, MAX_RELOAD_COUNT));
+        Set<String> unlisted = new TreeSet<>(foreignUuids.values());
+        neighbors.stream()
+                .map(neighbor -> neighbor.summary().uuid())
+                .filter(Objects::nonNull)
+                .forEach(unlisted::remove);
+        unlisted.forEach(uuid -> forEachFileOfUnlisted(uuid, markUsed));
+        return used;
+    }
+
+    /** A missing manifest counts as unreadable, since a newer version of the table may have taken over its files. */
+    private static void forEachFile(ListedRelation listed, Consumer<String> consumer) {
+        RelationSummary relation = listed.summary();
+        FileIO io = listed.io();
+        String location = relation.metadataLocation();
+        if (!relation.isReadable() || location == null) {
+            throw new UnreadableException(relation.name(), null);
+        }
+        consumer.accept(location);
+        if (relation.kind() == Kind.TABLE) {
+            try {
+                TableFiles.list(MetadataFiles.readMetadata(io, location), io, false)
+                        .getLevels()
+                        .forEach(level -> level.forEach(consumer));
+            } catch (RuntimeException e) {
+                throw new UnreadableException(relation.name(), e);
+            }
+        }
+    }
+
+    /**
+     * A file can be missing because the importer has expired it since the listing, so the catalog is read again. If the version is still
+     * current then, it is damaged. Such a table in other directories does not block every deletion in the catalog.
+     */
+    private void forEachFileOfImporter(ListedRelation listed, Consumer<String> consumer, int remainingReloadCount) {
+        try {
+            forEachFile(listed, consumer);
+        } catch (UnreadableException e) {
+            if (remainingReloadCount == 0 || Failure.from(e).hasCode(ConnectorErrorCode.STORAGE_ERROR)) {
+                throw e;
+            }
+            RelationSummary importer = listed.summary();
+            List<RelationSummary> versions = listed.catalog().get().stream()
+                    .filter(relation -> relation.isUnavailable()
+                            || (relation.isReadable() && Objects.equals(relation.uuid(), importer.uuid())))
+                    .toList();
+            for (RelationSummary version : versions) {
+                String location = version.metadataLocation();
+                if (version.isUnavailable()) {
+                    throw new UnreadableException(version.name(), null);
+                } else if (location != null && location.equals(importer.metadataLocation())) {
+                    MetadataFiles.findMetadata(listed.io(), location)
+                            .flatMap(metadata ->
+                                    MetadataFiles.readIfValid(() -> TableFiles.list(metadata, listed.io(), true)))
+                            .ifPresent(files -> files.getLevels().forEach(level -> level.forEach(consumer)));
+                } else {
+                    forEachFileOfImporter(
+                            new ListedRelation(version, listed.catalog(), listed.io()),
+                            consumer,
+                            remainingReloadCount - 1);
+                }
+            }
+        }
+    }
+
+    /** A table that this catalog does not list may be in another one, and any of its last versions may be current there. */
+    private void forEachFileOfUnlisted(String uuid, Consumer<String> consumer) {
+        Set<String> visitedNames = new HashSet<>();
+        List<String> locations =
+                List.copyOf(Maps.filterValues(foreignUuids, uuid::equals).keySet());
+        boolean isComplete = true;
+        for (String location : locations.reversed()) {
+            if (!visitedNames.contains(IcebergLocations.getFileName(location))) {
+                Optional<TableMetadata> metadata = MetadataFiles.findMetadata(io, location);
+                Optional<TableFiles> allFiles = metadata.flatMap(
+                        version -> MetadataFiles.readIfValid(() -> TableFiles.list(version, io, false)));
+                isComplete &= allFiles.isPresent();
+                metadata.ifPresent(version -> {
+                    MetadataDirectory.getHistory(version)
+                            .forEach(file -> visitedNames.add(IcebergLocations.getFileName(file)));
+                    allFiles.or(() -> MetadataFiles.readIfValid(() -> TableFiles.list(version, io, true)))
+                            .orElseThrow(() -> new UnreadableException("the table of " + location, null))
+                            .getLevels()
+                            .forEach(level -> level.forEach(consumer));
+                });
+            }
+        }
+        String last = locations.getLast();
+        // A version that was written after the listing may have expired the missing manifests, and kept their data
+        // files.
+        if (!isComplete
+                && MetadataDirectory.list(storage, IcebergLocations.getMetadataDirectory(table))
+                        .readUuids(locations)
+                        .containsValue(uuid)) {
+            throw new UnreadableException("the table of " + last, null);
+        }
+        if (visitedNames.isEmpty()
+                && MetadataFiles.readIfValid(() -> ViewMetadataParser.read(io, last))
+                        .isEmpty()
+                && io.newInputFile(last).exists()) {
+            throw new UnreadableException("the table of " + last, null);
+        }
+    }
+
+    private boolean hasSameUuid(RelationSummary relation) {
+        return relation.isReadable() && Objects.equals(relation.uuid(), table.uuid());
+    }
+
+    /** A REST catalog does not reveal the location of a table that it cannot load, which may be its name, with or without a unique suffix. */
+    private boolean overlaps(RelationSummary relation, Set<String> directories) {
+        if (relation.directories().isEmpty()) {
+            return IcebergLocations.getFileName(IcebergLocations.normalize(table.location()))
+                    .matches(Pattern.quote(relation.name().name()) + "([-_][-0-9a-f]{32,36})?");
+        }
+        return relation.directories().stream()
+                .anyMatch(other -> directories.stream().anyMatch(own -> realLocations.overlaps(own, other)));
+    }
+}

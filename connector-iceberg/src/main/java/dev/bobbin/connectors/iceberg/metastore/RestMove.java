@@ -1,0 +1,99 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.spi.write.CommitFence;
+import java.util.List;
+import java.util.Objects;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NoSuchViewException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Renames or drops the table or view that has {@code uuid}. The REST protocol addresses both by name alone, so a delayed
+ * request could affect a later table. The table is therefore first renamed to a name that only this attempt uses. There its
+ * UUID is checked, and it is then renamed to {@code newName}, dropped, or renamed back.
+ *
+ * @param newName null to drop it
+ */
+record RestMove(
+        RestMetastore metastore,
+        String key,
+        Kind kind,
+        QualifiedName name,
+        @Nullable String uuid,
+        @Nullable QualifiedName newName) {
+    /** @param requiredMetadataLocation if not null, the move is undone unless this is still the current metadata file */
+    Swap.Status apply(CommitFence fence, @Nullable String requiredMetadataLocation) {
+        QualifiedName temporary = new QualifiedName(name.schema(), TemporaryName.createName(key, name, uuid));
+        // An attempt that was paused at its fence stops here, and never renames a later table of the same name.
+        if (!isExpected(name, requiredMetadataLocation)) {
+            return Swap.Status.NOT_FOUND;
+        }
+        try {
+            metastore.rename(kind, name, temporary);
+        } catch (NoSuchTableException | NoSuchViewException | AlreadyExistsException e) {
+            // The response may be to a repetition of a request that had succeeded.
+            if (metastore.loadRelation(kind, temporary).isEmpty()) {
+                throw e;
+            }
+        }
+        try {
+            fence.checkLeadership();
+        } catch (RuntimeException e) {
+            metastore.rename(kind, temporary, name);
+            throw e;
+        }
+        try {
+            return completeMove(temporary, requiredMetadataLocation);
+        } catch (NoSuchTableException | NoSuchViewException e) {
+            // A repetition of the last request or another node has completed or undone the move.
+            return Swap.Status.UNKNOWN;
+        }
+    }
+
+    /** Completes the attempts that have left a temporary name, and returns whether there were any. */
+    boolean resume() {
+        List<QualifiedName> names = metastore.listTemporaryNames(key, kind, name.schema());
+        for (QualifiedName temporary : names) {
+            var _ = RestMetastore.send(() -> completeMove(temporary, null));
+        }
+        return !names.isEmpty();
+    }
+
+    private boolean isExpected(QualifiedName candidate, @Nullable String metadataLocation) {
+        return metastore
+                .loadRelation(kind, candidate)
+                .filter(relation -> Objects.equals(relation.uuid(), uuid)
+                        && (metadataLocation == null || metadataLocation.equals(relation.metadataLocation())))
+                .isPresent();
+    }
+
+    private Swap.Status completeMove(QualifiedName temporary, @Nullable String requiredMetadataLocation) {
+        if (!isExpected(temporary, requiredMetadataLocation)) {
+            metastore.rename(kind, temporary, name);
+            return Swap.Status.NOT_FOUND;
+        }
+        try {
+            if (newName == null) {
+                metastore.drop(kind, temporary);
+            } else {
+                metastore.rename(kind, temporary, newName);
+            }
+        } catch (AlreadyExistsException
+                | NoSuchNamespaceException
+                | ForbiddenException
+                | NotAuthorizedException
+                | BadRequestException
+                | IllegalArgumentException
+                | UnsupportedOperationException e) {
+            metastore.rename(kind, temporary, name);
+            throw e;
+        }
+        return Swap.Status.APPLIED;
+    }
+}

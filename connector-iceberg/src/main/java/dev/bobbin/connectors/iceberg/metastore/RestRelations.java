@@ -1,0 +1,112 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import com.google.common.base.Throwables;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.spi.io.ParallelLoader;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.SessionCatalog;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.exceptions.ServiceFailureException;
+import org.apache.iceberg.exceptions.ServiceUnavailableException;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+
+/** Lists and loads all tables and views of a REST catalog, which has no request that returns them at one instant. */
+record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext context, RestLoader loader) {
+    private static final int MAX_PASS_COUNT = 3;
+
+    private record Entry(Kind kind, TableIdentifier identifier) {}
+
+    /** A rename can hide a table from one pass, so a pass that shows signs of one is repeated. The result is their union. */
+    List<RelationSummary> listRelations() {
+        Set<RelationSummary> relations = new LinkedHashSet<>();
+        Set<Entry> entries = listEntries(Namespace.empty());
+        for (int passCount = 1; passCount <= MAX_PASS_COUNT; passCount++) {
+            List<RelationSummary> loaded = ParallelLoader.loadAll(List.copyOf(entries), this::loadRelation).stream()
+                    .flatMap(Optional::stream)
+                    .toList();
+            relations.addAll(loaded);
+            List<String> uuids = loaded.stream()
+                    .map(RelationSummary::uuid)
+                    .filter(Objects::nonNull)
+                    .toList();
+            Set<Entry> laterEntries = listEntries(Namespace.empty());
+            if (loaded.size() == entries.size()
+                    && Set.copyOf(uuids).size() == uuids.size()
+                    && entries.containsAll(laterEntries)) {
+                break;
+            }
+            entries = laterEntries;
+        }
+        return List.copyOf(relations);
+    }
+
+    private Set<Entry> listEntries(Namespace parent) {
+        List<Namespace> children = parent.isEmpty()
+                ? client.listNamespaces(context)
+                : listIfPermitted(() -> client.listNamespaces(context, parent));
+        Set<Entry> entries = new LinkedHashSet<>();
+        // A server without nested namespaces may ignore the parent.
+        ParallelLoader.loadAll(
+                        children.stream()
+                                .filter(child -> child.length() > parent.length())
+                                .toList(),
+                        this::listEntries)
+                .forEach(entries::addAll);
+        if (!parent.isEmpty()) {
+            listIfPermitted(() -> client.listTables(context, parent))
+                    .forEach(table -> entries.add(new Entry(Kind.TABLE, table)));
+            listIfPermitted(() -> client.listViews(context, parent))
+                    .forEach(view -> entries.add(new Entry(Kind.VIEW, view)));
+        }
+        return entries;
+    }
+
+    private static <T> List<T> listIfPermitted(Supplier<List<T>> request) {
+        try {
+            return request.get();
+        } catch (NoSuchNamespaceException
+                | ForbiddenException
+                | BadRequestException
+                | UnsupportedOperationException e) {
+            return List.of();
+        }
+    }
+
+    private Optional<RelationSummary> loadRelation(Entry entry) {
+        TableIdentifier identifier = entry.identifier();
+        QualifiedName name = new QualifiedName(identifier.namespace().toString(), identifier.name());
+        try {
+            return RestMetastore.findObject(() -> entry.kind() == Kind.TABLE
+                    ? RelationSummary.ofTable(
+                            name,
+                            ((HasTableOperations) loader.loadTable(identifier))
+                                    .operations()
+                                    .current())
+                    : RelationSummary.ofView(name, loader.loadView(identifier)));
+        } catch (ServiceUnavailableException | NotAuthorizedException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            if (Throwables.getCausalChain(e).stream()
+                    .anyMatch(cause -> cause instanceof SocketException || cause instanceof InterruptedIOException)) {
+                throw e;
+            }
+            // The library has no subclass for statuses such as 429, 502 and 504.
+            boolean isUnavailable = e instanceof ServiceFailureException || e.getClass() == RESTException.class;
+            return Optional.of(RelationSummary.ofUnreadable(name, entry.kind(), null, isUnavailable));
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.bobbin.connectors.iceberg.metastore;
+
+import dev.bobbin.spi.io.ParallelLoader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
+
+/** The locations of the files that a table's metadata refers to. A file of each set is reachable only through the next one. */
+public record TableFiles(
+        TableMetadata table, Set<String> contentFiles, Set<String> manifests, Set<String> snapshotFiles) {
+    /** @param skipsMissingFiles whether a missing manifest or manifest list is taken to be empty, as after an interrupted deletion */
+    public static TableFiles list(TableMetadata table, FileIO io, boolean skipsMissingFiles) {
+        Predicate<String> isRead =
+                location -> !skipsMissingFiles || io.newInputFile(location).exists();
+        List<ManifestFile> manifests = listManifests(table, io, isRead);
+        Set<String> snapshotFiles = table.snapshots().stream()
+                .map(Snapshot::manifestListLocation)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toCollection(HashSet::new));
+        Set<String> contentFiles = ConcurrentHashMap.newKeySet();
+        var _ = ParallelLoader.loadAll(
+                manifests,
+                manifest -> isRead.test(manifest.path()) && contentFiles.addAll(readLocations(table, manifest, io)));
+        table.statisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
+        table.partitionStatisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
+        return new TableFiles(
+                table,
+                contentFiles,
+                manifests.stream().map(ManifestFile::path).collect(Collectors.toSet()),
+                snapshotFiles);
+    }
+
+    /** Returns the manifests of all snapshots, except those in the manifest lists that {@code isRead} rejects. */
+    public static List<ManifestFile> listManifests(TableMetadata table, FileIO io, Predicate<String> isRead) {
+        Map<String, ManifestFile> manifests = new ConcurrentHashMap<>();
+        var _ = ParallelLoader.loadAll(table.snapshots(), snapshot -> {
+            String list = snapshot.manifestListLocation();
+            if (list == null || isRead.test(list)) {
+                // A snapshot keeps the manifests that it has read, and the table's own objects are cached.
+                SnapshotParser.fromJson(SnapshotParser.toJson(snapshot))
+                        .allManifests(io)
+                        .forEach(manifest -> manifests.put(manifest.path(), manifest));
+            }
+            return snapshot;
+        });
+        return List.copyOf(manifests.values());
+    }
+
+    private static List<String> readLocations(TableMetadata table, ManifestFile manifest, FileIO io) {
+        try (ManifestReader<? extends ContentFile<?>> reader = manifest.content() == ManifestContent.DATA
+                ? ManifestFiles.read(manifest, io, table.specsById())
+                : ManifestFiles.readDeleteManifest(manifest, io, table.specsById())) {
+            List<String> locations = new ArrayList<>();
+            reader.select(List.of("file_path")).forEach(file -> locations.add(file.location()));
+            return locations;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Set<String> getNormalizedLocations() {
+        return getLevels().stream()
+                .flatMap(Collection::stream)
+                .map(IcebergLocations::normalize)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns all files, from the data files to the current metadata file. */
+    public List<Collection<String>> getLevels() {
+        return List.of(
+                contentFiles,
+                manifests,
+                snapshotFiles,
+                table.previousFiles().stream()
+                        .map(TableMetadata.MetadataLogEntry::file)
+                        .toList(),
+                List.of(table.metadataFileLocation()));
+    }
+}

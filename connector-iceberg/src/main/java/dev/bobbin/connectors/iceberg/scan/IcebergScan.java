@@ -1,0 +1,112 @@
+package dev.bobbin.connectors.iceberg.scan;
+
+import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.formats.parquet.ColumnBinding;
+import dev.bobbin.formats.parquet.ParquetFooter;
+import dev.bobbin.formats.parquet.RowGroupSource;
+import dev.bobbin.spi.ScanFilter;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.scan.EmptySource;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the row groups of one split. Deleted rows are removed before the query's own filters see them. */
+final class IcebergScan implements BatchSource {
+    private final FileStorage storage;
+    private final FileEntry file;
+    private final ScanRequest request;
+    private final Iterator<ParquetFooter.RowGroup> rowGroups;
+    /** The request's columns, then those that equality deletes compare. */
+    private final List<ColumnBinding> bindings = new ArrayList<>();
+
+    private final LiveRowSelector liveRows;
+    private final List<ScanFilter> filters = new ArrayList<>();
+    private BatchSource current = new EmptySource();
+
+    IcebergScan(
+            FileStorage storage,
+            List<ParquetFooter.RowGroup> splitRowGroups,
+            Function<Types.NestedField, ColumnBinding> binder,
+            DeleteLoader.DeletedRows deletedRows,
+            SnapshotDescriptor snapshot,
+            IcebergSplit split,
+            ScanRequest request) {
+        this.storage = storage;
+        this.request = request;
+        file = split.file();
+        rowGroups = splitRowGroups.iterator();
+        request.columns().forEach(column -> bindings.add(binder.apply(snapshot.getField(column))));
+        liveRows = new LiveRowSelector(deletedRows.positions());
+        deletedRows.keys().forEach((fields, keys) -> addEqualityFilter(binder, fields, new DeletedKeys(keys)));
+        if (!deletedRows.positions().isEmpty()) {
+            filters.addFirst(new ScanFilter(List.of(), liveRows));
+        }
+        filters.addAll(request.filters());
+        if (rowGroups.hasNext()) {
+            openNextRowGroup();
+        }
+    }
+
+    private void addEqualityFilter(
+            Function<Types.NestedField, ColumnBinding> binder, List<Types.NestedField> fields, DeletedKeys keys) {
+        List<Integer> columns = new ArrayList<>();
+        for (Types.NestedField field : fields) {
+            ColumnBinding binding = binder.apply(field);
+            if (!bindings.contains(binding)) {
+                bindings.add(binding);
+            }
+            columns.add(bindings.indexOf(binding));
+        }
+        filters.add(new ScanFilter(
+                columns,
+                (batch, selectedRows) ->
+                        selectRows(batch, selectedRows, row -> !keys.contains(IcebergTypes.getRow(batch, row)))));
+    }
+
+    private static int selectRows(Batch batch, int[] selectedRows, IntPredicate isLive) {
+        int count = 0;
+        for (int row = 0; row < batch.rowCount(); row++) {
+            if (isLive.test(row)) {
+                selectedRows[count++] = row;
+            }
+        }
+        return count;
+    }
+
+    @Override
+    public @Nullable Batch next() {
+        Batch batch = current.next();
+        while (batch == null && rowGroups.hasNext()) {
+            close();
+            openNextRowGroup();
+            batch = current.next();
+        }
+        return batch;
+    }
+
+    private void openNextRowGroup() {
+        ParquetFooter.RowGroup rowGroup = rowGroups.next();
+        liveRows.seekTo(rowGroup.firstRow());
+        List<Column> columns = bindings.stream().map(ColumnBinding::column).toList();
+        ScanRequest extended = new ScanRequest(
+                columns, request.outputColumns(), filters, request.pruningPredicate(), request.progressListener());
+        current = RowGroupSource.openScan(storage, file, rowGroup, bindings, extended);
+    }
+
+    @Override
+    public void close() {
+        BatchSource open = current;
+        current = new EmptySource();
+        open.close();
+    }
+}

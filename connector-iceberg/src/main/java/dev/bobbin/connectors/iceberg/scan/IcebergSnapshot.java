@@ -1,0 +1,359 @@
+package dev.bobbin.connectors.iceberg.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.RowLineage;
+import dev.bobbin.connectors.iceberg.schema.SnapshotSchemas;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.formats.parquet.ColumnBinding;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.formats.parquet.ParquetFooter;
+import dev.bobbin.formats.parquet.RowGroupSource;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.HiddenColumns;
+import dev.bobbin.spi.SplitListing;
+import dev.bobbin.spi.StoredTable;
+import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.scan.ColumnRange;
+import dev.bobbin.spi.scan.PartitionPruner;
+import dev.bobbin.spi.statistics.ColumnRangeSummary;
+import dev.bobbin.spi.statistics.ColumnSample;
+import dev.bobbin.spi.statistics.TableSampler;
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.expressions.Expression.Operation;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** One snapshot of a table. Statistics come from its manifests and from a sample, and ignore deletes. */
+public final class IcebergSnapshot implements TableContents {
+    /**
+     * @param files all data files, which an unfiltered scan uses instead of reading the manifests again
+     * @param storedBytes by the ID of a leaf field, for the files whose manifests have column sizes
+     */
+    private record Summary(
+            List<FileSplits> files,
+            long rowCount,
+            Map<Column, ColumnRangeSummary> ranges,
+            Map<Integer, Long> storedBytes,
+            TableSampler sampler) {}
+
+    private record FileSplits(long rowCount, List<IcebergSplit> splits, List<FileBucket> buckets) {
+        FileEntry getFile() {
+            return splits.getFirst().file();
+        }
+    }
+
+    /** Enough files to amortize a parallel task for each column (journal/iceberg-commits.md). */
+    private static final int FILES_PER_BATCH = 1024;
+
+    private final String name;
+    private final TableMetadata metadata;
+    private final SnapshotDescriptor descriptor;
+    private final Schema schema;
+    private final FileStorage storage;
+    private final FooterCache footers;
+    private final List<Column> columns;
+    private final SplitReader reader;
+    private final ManifestScanner manifests;
+    private final Supplier<Summary> summary;
+    private final CatalogCalls calls;
+    private final Predicate<String> includesFile;
+    private final Map<Column, ColumnStatistics> statistics = new ConcurrentHashMap<>();
+
+    public IcebergSnapshot(
+            String name,
+            TableMetadata metadata,
+            SnapshotDescriptor descriptor,
+            SplitReader reader,
+            FileStorage storage,
+            FooterCache footers,
+            CatalogCalls calls,
+            Predicate<String> includesFile) {
+        this.includesFile = includesFile;
+        this.name = name;
+        this.metadata = metadata;
+        this.descriptor = descriptor;
+        this.reader = reader;
+        schema = descriptor.getSchema();
+        this.storage = storage;
+        this.footers = footers;
+        this.calls = calls;
+        columns = IcebergTypes.toColumns(schema.asStruct());
+        manifests = reader.createScanner(descriptor);
+        summary = Suppliers.memoize(this::summarizeManifests);
+    }
+
+    public static Optional<IcebergSnapshot> find(dev.bobbin.spi.Table table) {
+        return table instanceof StoredTable stored && stored.contents() instanceof IcebergSnapshot snapshot
+                ? Optional.of(snapshot)
+                : Optional.empty();
+    }
+
+    /** Returns the metadata of those {@code tables} that are a version of {@code table}, under any name. */
+    public static Stream<TableMetadata> findVersions(Collection<dev.bobbin.spi.Table> tables, TableMetadata table) {
+        return tables.stream()
+                .flatMap(candidate -> find(candidate).stream())
+                .map(IcebergSnapshot::getMetadata)
+                .filter(version -> Objects.equals(version.uuid(), table.uuid())
+                        && version.location().equals(table.location()));
+    }
+
+    public IcebergSnapshot retainFiles(Set<String> locations) {
+        return new IcebergSnapshot(name, metadata, descriptor, reader, storage, footers, calls, locations::contains);
+    }
+
+    /** Returns the table's metadata that was current when the snapshot was looked up. */
+    public TableMetadata getMetadata() {
+        return metadata;
+    }
+
+    @Override
+    public List<Column> getColumns() {
+        return columns;
+    }
+
+    /** A column of the table takes precedence over a hidden column of the same name. */
+    @Override
+    public List<Column> getHiddenColumns() {
+        return Stream.concat(
+                        RowLineage.isTracked(metadata.formatVersion(), schema)
+                                ? HiddenColumns.LINEAGE.stream()
+                                : Stream.empty(),
+                        HiddenColumns.ROW_ID.stream())
+                .filter(column -> IcebergTypes.getField(schema.asStruct(), column) == null)
+                .toList();
+    }
+
+    @Override
+    public long getRowCount() {
+        return summary.get().rowCount();
+    }
+
+    @Override
+    public ColumnStatistics getColumnStatistics(Column column) {
+        if (!columns.contains(column)) {
+            return getHiddenColumnStatistics(column);
+        }
+        ColumnSample sample = summary.get().sampler().getSample(column);
+        return statistics.computeIfAbsent(
+                column, _ -> requireNonNull(summary.get().ranges().get(column)).estimateStatistics(sample));
+    }
+
+    private ColumnStatistics getHiddenColumnStatistics(Column column) {
+        List<FileSplits> files = summary.get().files();
+        return column.equals(HiddenColumns.PATH)
+                ? new ColumnStatistics(
+                        files.size(),
+                        0,
+                        files.isEmpty()
+                                ? 0
+                                : files.getFirst().getFile().location().length(),
+                        Value.NULL,
+                        Value.NULL)
+                : new ColumnStatistics(
+                        column.equals(HiddenColumns.ROW_POSITION)
+                                ? files.stream()
+                                        .mapToDouble(FileSplits::rowCount)
+                                        .max()
+                                        .orElse(0)
+                                : getRowCount(),
+                        0,
+                        Long.BYTES,
+                        Value.NULL,
+                        Value.NULL);
+    }
+
+    @Override
+    public Batch getSample(List<Column> sampledColumns) {
+        return summary.get().sampler().getRows(sampledColumns);
+    }
+
+    @Override
+    public List<Split> listSplits(Session session, List<Column> scannedColumns, Expression filter) {
+        PartitionPruner pruner = new PartitionPruner(filter, session);
+        List<Integer> fieldIds = scannedColumns.stream()
+                .map(column -> descriptor.getField(column).fieldId())
+                .toList();
+        var translated = new IcebergFilters(schema.asStruct(), scannedColumns, ZoneId.of(session.timeZone()))
+                .translateFilter(filter);
+        double readFraction = estimateReadFraction(fieldIds);
+        List<Split> splits = new ArrayList<>();
+        // The files of a filtered scan take as much heap as their splits, so they count too.
+        List<FileSplits> files = translated.op() == Operation.TRUE
+                ? summary.get().files()
+                : planFiles(translated, false, batch -> SplitListing.reportSplits(batch.size()));
+        for (FileSplits file : files) {
+            for (IcebergSplit split : file.splits()) {
+                if (pruner.mayMatch(column -> split.findConstant(fieldIds.get(column)))) {
+                    long sizeBytes = split.end() - split.start();
+                    long rowCount = Math.round(
+                            (double) file.rowCount() * sizeBytes / split.file().sizeBytes());
+                    SplitListing.reportSplits(1);
+                    splits.add(new Split(
+                            sizeBytes,
+                            Math.round(sizeBytes * readFraction),
+                            rowCount,
+                            RecordCodec.encode(split),
+                            FileBucket.findScannedBucket(file.buckets(), fieldIds)));
+                }
+            }
+        }
+        return splits;
+    }
+
+    /** Returns the share of the table's bytes that these top-level fields have, or 1 if that is unknown. */
+    private double estimateReadFraction(List<Integer> fieldIds) {
+        Map<Integer, Long> storedBytes = summary.get().storedBytes();
+        Set<Integer> readIds = TypeUtil.getProjectedIds(TypeUtil.select(schema, Set.copyOf(fieldIds)));
+        double totalBytes =
+                storedBytes.values().stream().mapToLong(Long::longValue).sum();
+        return totalBytes == 0
+                ? 1
+                : readIds.stream()
+                                .mapToLong(id -> storedBytes.getOrDefault(id, 0L))
+                                .sum()
+                        / totalBytes;
+    }
+
+    /** The library reads manifests in parallel, so the files are sorted to make plans repeatable. */
+    private List<FileSplits> planFiles(
+            org.apache.iceberg.expressions.Expression filter,
+            boolean includesStatistics,
+            Consumer<List<DataFile>> batchObserver) {
+        checkColumnTypes();
+        return calls.callOnce("read the manifests of " + name, () -> {
+            List<FileSplits> files = new ArrayList<>();
+            List<DataFile> batch = new ArrayList<>();
+            manifests.forEachFile(filter, includesStatistics, task -> {
+                if (!includesFile.test(task.file().location())) {
+                    return;
+                }
+                files.add(new FileSplits(
+                        task.file().recordCount(),
+                        SplitPlanner.createSplits(schema, task, manifests),
+                        FileBucket.listBuckets(task)));
+                batch.add(task.file());
+                if (batch.size() == FILES_PER_BATCH) {
+                    batchObserver.accept(batch);
+                    batch.clear();
+                }
+            });
+            batchObserver.accept(batch);
+            files.sort(Comparator.comparing(file -> file.getFile().location()));
+            return files;
+        });
+    }
+
+    /** A branch, or a snapshot that another engine made current, can be older than a replacement of the table. */
+    private void checkColumnTypes() {
+        Optional<String> difference = Optional.ofNullable(descriptor.snapshotJson())
+                .map(json -> SnapshotSchemas.getWriteSchema(metadata, SnapshotParser.fromJson(json)))
+                .flatMap(written -> SnapshotSchemas.findRetypedField(written, schema));
+        if (difference.isPresent()) {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                    "The snapshot does not fit table %s: %s. Read it with FOR VERSION AS OF and its ID"
+                            .formatted(name, difference.get()));
+        }
+    }
+
+    private Summary summarizeManifests() {
+        Map<Column, ColumnRangeSummary> ranges = new HashMap<>();
+        columns.forEach(column -> ranges.put(column, new ColumnRangeSummary(column.type())));
+        Map<Integer, Long> storedBytes = new HashMap<>();
+        List<FileSplits> files = planFiles(Expressions.alwaysTrue(), true, batch -> {
+            for (DataFile file : batch) {
+                if (file.columnSizes() != null) {
+                    file.columnSizes().forEach((id, sizeBytes) -> storedBytes.merge(id, sizeBytes, Long::sum));
+                }
+            }
+            addMetricsInParallel(ranges, batch);
+        });
+        List<IcebergSplit> splits = files.stream()
+                .filter(file -> file.rowCount() > 0)
+                .flatMap(file -> file.splits().stream())
+                .toList();
+        return new Summary(
+                files,
+                files.stream().mapToLong(FileSplits::rowCount).sum(),
+                ranges,
+                storedBytes,
+                new TableSampler(splits.size(), index -> toSamplePart(splits.get(index))));
+    }
+
+    /** Each column is one task, so no two threads update the same {@link ColumnRangeSummary} at once. */
+    private void addMetricsInParallel(Map<Column, ColumnRangeSummary> ranges, List<DataFile> files) {
+        List<Types.NestedField> fields = schema.columns();
+        IntStream.range(0, columns.size()).parallel().forEach(index -> {
+            Column column = columns.get(index);
+            ColumnRangeSummary columnRanges = requireNonNull(ranges.get(column));
+            files.forEach(file -> addMetrics(columnRanges, file, fields.get(index), column.type()));
+        });
+    }
+
+    private static void addMetrics(ColumnRangeSummary ranges, DataFile file, Types.NestedField field, Type type) {
+        Function<@Nullable Map<Integer, ByteBuffer>, Value> decoder = bounds -> bounds == null
+                        || !field.type().isPrimitiveType()
+                ? Value.NULL
+                : IcebergTypes.toValue(type, Conversions.fromByteBuffer(field.type(), bounds.get(field.fieldId())));
+        long nullCount =
+                file.nullValueCounts() == null ? -1 : file.nullValueCounts().getOrDefault(field.fieldId(), -1L);
+        ColumnRange range = new ColumnRange(
+                decoder.apply(file.lowerBounds()),
+                decoder.apply(file.upperBounds()),
+                nullCount != 0,
+                nullCount != file.recordCount());
+        ranges.addPart(range, file.recordCount(), nullCount);
+    }
+
+    private TableSampler.Part toSamplePart(IcebergSplit split) {
+        ParquetFooter footer = footers.getFooter(storage, split.file(), split.importId());
+        ParquetFooter.RowGroup rowGroup = footer.rowGroups().stream()
+                .filter(group -> group.getOffset() >= split.start())
+                .findFirst()
+                .orElseGet(footer.rowGroups()::getLast);
+        Function<Types.NestedField, ColumnBinding> binder = reader.createBinder(descriptor, footer, split);
+        return new TableSampler.Part(rowGroup.rowCount(), column -> {
+            List<ColumnBinding> bindings = List.of(binder.apply(descriptor.getField(column)));
+            return new RowGroupSource(storage.openFile(split.file()), rowGroup, bindings);
+        });
+    }
+}

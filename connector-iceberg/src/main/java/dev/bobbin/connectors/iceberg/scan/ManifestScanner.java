@@ -1,0 +1,345 @@
+package dev.bobbin.connectors.iceberg.scan;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.bobbin.connectors.iceberg.ImportedName;
+import dev.bobbin.connectors.iceberg.LibraryThreads;
+import dev.bobbin.connectors.iceberg.ManifestEntries;
+import dev.bobbin.connectors.iceberg.NameHistory;
+import dev.bobbin.connectors.iceberg.SnapshotNames;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.io.ParallelLoader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.avro.Avro;
+import org.apache.iceberg.avro.AvroIterable;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.PropertyUtil;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Lists the data files of a snapshot with their delete files. The library binds filters and partition specs by name, and in
+ * some cases to the table's current schema, so it is shown a table of this one snapshot whose fields are named after their
+ * IDs.
+ */
+public final class ManifestScanner {
+    /** Added to the ID of a partition field, it gives the ID of a column that no table has. */
+    private static final int PLACEHOLDER_ID_OFFSET = 1_000_000_000;
+
+    private static final JsonMapper MAPPER = new JsonMapper();
+
+    private final SnapshotDescriptor descriptor;
+    private final FileIO files;
+    private final @Nullable Snapshot snapshot;
+    private final Supplier<Map<String, Long>> groupSequenceNumbers = Suppliers.memoize(this::readGroupSequenceNumbers);
+    private final Supplier<Map<String, SnapshotNames>> importedNames = Suppliers.memoize(this::readImportedNames);
+
+    public ManifestScanner(SnapshotDescriptor descriptor, FileIO files) {
+        this.descriptor = descriptor;
+        this.files = files;
+        snapshot = descriptor.snapshotJson() == null ? null : SnapshotParser.fromJson(descriptor.snapshotJson());
+    }
+
+    static String getFieldName(int id) {
+        return "c" + id;
+    }
+
+    static Types.NestedField createField(int id, Type type) {
+        return Types.NestedField.optional(id, getFieldName(id), type);
+    }
+
+    /**
+     * Passes each file that may have a row for which {@code filter} is true to {@code consumer}, in no fixed order.
+     *
+     * @param filter from {@link IcebergFilters}
+     */
+    public void forEachFile(Expression filter, boolean includesStatistics, Consumer<FileScanTask> consumer) {
+        if (snapshot == null) {
+            return;
+        }
+        TableScan scan = createTable(snapshot)
+                .newScan()
+                .planWith(LibraryThreads.POOL)
+                .ignoreResiduals()
+                .filter(FilterRelaxation.ignoreColumns(filter, getColumnsWithUnreliableMetrics()));
+        try (CloseableIterable<FileScanTask> tasks = (includesStatistics
+                                || !descriptor.reusedNames().isEmpty()
+                                || descriptor.mayHideReusedNames()
+                        ? scan.includeColumnStats()
+                        : scan)
+                .planFiles()) {
+            tasks.forEach(consumer);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the data sequence number of a file of this snapshot or, in format version 1, its substitute from {@link NameHistory}. */
+    long getSequenceNumber(DataFile file) {
+        long number = requireNonNullElse(file.dataSequenceNumber(), 0L);
+        return number == 0 ? groupSequenceNumbers.get().getOrDefault(file.location(), 0L) : number;
+    }
+
+    /** Returns whether no moved name affects the metrics that the manifest has for {@code fieldIds} in {@code file}. */
+    public boolean hasReliableMetrics(DataFile file, Set<Integer> fieldIds) {
+        Map<Integer, Long> valueCounts = requireNonNullElse(file.valueCounts(), Map.of());
+        return Collections.disjoint(
+                        descriptor
+                                .nameHistory()
+                                .getIdsWithUnreliableMetrics(getSequenceNumber(file), valueCounts.keySet()),
+                        fieldIds)
+                && Collections.disjoint(descriptor.reusedNames().staleFieldIds(), fieldIds);
+    }
+
+    private Map<String, Long> readGroupSequenceNumbers() {
+        NameHistory history = descriptor.nameHistory();
+        LongUnaryOperator numbers = history.createSequenceNumberLookup();
+        Map<String, Long> byLocation = new HashMap<>();
+        if (snapshot != null && !history.snapshotGroups().isEmpty()) {
+            ParallelLoader.loadAll(
+                            snapshot.dataManifests(files), manifest -> ManifestEntries.readSnapshotIds(manifest, files))
+                    .forEach(ids -> ids.forEach((location, id) -> byLocation.put(location, numbers.applyAsLong(id))));
+        }
+        return byLocation;
+    }
+
+    /** Returns the fields that had the reused names at the import of {@code file}, or none if no manifest or snapshot has the schema. */
+    List<ImportedName> listNamesAtImport(DataFile file) {
+        NameHistory history = descriptor.nameHistory();
+        boolean followsMove = !history.movedNames().isEmpty() && history.needsImportSchema(getSequenceNumber(file));
+        SnapshotNames names = followsMove || !descriptor.reusedNames().isEmpty()
+                ? importedNames.get().get(file.location())
+                : null;
+        if (names == null) {
+            return List.of();
+        }
+        return followsMove
+                ? Stream.concat(names.movedNames().stream(), names.reusedNames().stream())
+                        .distinct()
+                        .toList()
+                : names.reusedNames();
+    }
+
+    ColumnSizes getColumnSizes(DataFile file) {
+        return descriptor.mayHideReusedNames() ? ColumnSizes.of(file) : ColumnSizes.NONE;
+    }
+
+    SortedMap<Integer, Long> sumFieldSizes(DataFile file) {
+        return descriptor.reusedNames().sumFieldSizes(file);
+    }
+
+    /** A manifest's header has the table's schema when it was written, so it applies to the files that its own snapshot has added. */
+    private Map<String, SnapshotNames> readImportedNames() {
+        Map<Long, SnapshotNames> bySnapshotId = new HashMap<>();
+        descriptor.snapshotNames().forEach(group -> group.snapshotIds().forEach(id -> bySnapshotId.put(id, group)));
+        SnapshotNames unknownNames = new SnapshotNames(List.of(), List.of(), List.of());
+        Map<String, SnapshotNames> byLocation = new HashMap<>();
+        ParallelLoader.loadAll(requireNonNull(snapshot).dataManifests(files), manifest -> {
+                    SnapshotNames names = SnapshotNames.of(
+                            List.of(), readHeaderSchema(manifest), descriptor.nameHistory(), descriptor.reusedNames());
+                    return Maps.transformValues(
+                            ManifestEntries.readSnapshotIds(manifest, files),
+                            id -> id.equals(manifest.snapshotId())
+                                    ? names
+                                    : bySnapshotId.getOrDefault(id, unknownNames));
+                })
+                .forEach(byLocation::putAll);
+        return byLocation;
+    }
+
+    private Set<String> getColumnsWithUnreliableMetrics() {
+        return Stream.concat(
+                        descriptor.nameHistory().getIdsWithUnreliableMetrics().stream(),
+                        descriptor.reusedNames().staleFieldIds().stream())
+                .map(ManifestScanner::getFieldName)
+                .collect(Collectors.toSet());
+    }
+
+    /** Passes every delete file to {@code consumer}, also those that apply to no data file any more. */
+    public void forEachDeleteFile(Map<Integer, PartitionSpec> specs, Consumer<DeleteFile> consumer) {
+        for (ManifestFile manifest : snapshot == null ? List.<ManifestFile>of() : snapshot.deleteManifests(files)) {
+            try (ManifestReader<DeleteFile> reader = ManifestFiles.readDeleteManifest(manifest, files, specs)) {
+                reader.forEach(consumer);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    /**
+     * Returns the fields that partitions and equality deletes may use, but that the snapshot's schema lacks. Once the schemas
+     * with a partition's source have expired, only the headers of its manifests give the type.
+     */
+    public List<Types.NestedField> findOtherFields() {
+        Map<Integer, Types.NestedField> fields = new TreeMap<>();
+        SchemaParser.fromJson(descriptor.otherFieldsJson())
+                .columns()
+                .forEach(field -> fields.put(field.fieldId(), field));
+        for (String specJson : descriptor.specJsons()) {
+            JsonNode spec = MAPPER.readTree(specJson);
+            for (JsonNode partitionField : spec.get("fields")) {
+                int sourceId = partitionField.get("source-id").intValue();
+                if (partitionField.get("transform").asString().matches("identity|truncate.*")
+                        && descriptor.getSchema().findField(sourceId) == null) {
+                    fields.computeIfAbsent(
+                            sourceId,
+                            _ -> readSourceField(spec.get("spec-id").intValue(), sourceId)
+                                    .orElse(null));
+                }
+            }
+        }
+        return List.copyOf(fields.values());
+    }
+
+    private Optional<Types.NestedField> readSourceField(int specId, int sourceId) {
+        return (snapshot == null ? List.<ManifestFile>of() : snapshot.allManifests(files))
+                .stream()
+                        .filter(manifest -> manifest.partitionSpecId() == specId)
+                        .flatMap(manifest ->
+                                Stream.ofNullable(readHeaderSchema(manifest).findType(sourceId)))
+                        .findFirst()
+                        .map(type -> createField(sourceId, type));
+    }
+
+    private Schema readHeaderSchema(ManifestFile manifest) {
+        try (AvroIterable<?> reader =
+                Avro.read(files.newInputFile(manifest)).project(new Schema()).build()) {
+            return SchemaParser.fromJson(reader.getMetadata().get("schema"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private BaseTable createTable(Snapshot scanned) {
+        Map<Integer, Types.NestedField> fields = new TreeMap<>();
+        Iterables.concat(descriptor.getSchema().columns(), findOtherFields())
+                .forEach(field -> fields.put(field.fieldId(), createField(field.fieldId(), field.type())));
+        Set<Integer> specIds = scanned.allManifests(files).stream()
+                .map(ManifestFile::partitionSpecId)
+                .collect(Collectors.toSet());
+        if (specIds.isEmpty()
+                && scanned.summary() != null
+                && PropertyUtil.propertyAsLong(scanned.summary(), SnapshotSummary.TOTAL_DATA_FILES_PROP, 0) > 0) {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_CORRUPT,
+                    "Manifest list %s is empty, but its snapshot has data files"
+                            .formatted(scanned.manifestListLocation()));
+        }
+        List<JsonNode> usedSpecs = descriptor.specJsons().stream()
+                .map(MAPPER::readTree)
+                .filter(spec -> specIds.contains(spec.get("spec-id").intValue()))
+                .toList();
+        usedSpecs.forEach(spec -> spec.get("fields").forEach(field -> bindSource((ObjectNode) field, fields)));
+        Schema schema = new Schema(List.copyOf(fields.values()));
+        Map<Integer, PartitionSpec> specs = new TreeMap<>();
+        for (JsonNode spec : usedSpecs) {
+            spec.get("fields").forEach(field -> ((ObjectNode) field).put("name", "p" + field.get("field-id")));
+            specs.put(spec.get("spec-id").intValue(), PartitionSpecParser.fromJson(schema, spec.toString()));
+        }
+        return new BaseTable(new StaticTableOperations("", files), "snapshot " + scanned.snapshotId(), _ -> {}) {
+            @Override
+            public Schema schema() {
+                return schema;
+            }
+
+            @Override
+            public Map<Integer, Schema> schemas() {
+                return Map.of(schema.schemaId(), hideUnorderedTypes(schema));
+            }
+
+            @Override
+            public Map<Integer, PartitionSpec> specs() {
+                return specs;
+            }
+
+            @Override
+            public Snapshot currentSnapshot() {
+                return scanned;
+            }
+        };
+    }
+
+    /**
+     * The library skips an equality delete file whose bounds do not overlap those of the data file, except for nested fields. It
+     * compares UUIDs as signed numbers, unlike their bounds, and bounds omit NaN, so such fields are shown to it as nested, as are
+     * those whose bounds may be another column's.
+     */
+    private Schema hideUnorderedTypes(Schema schema) {
+        Set<String> unreliable = getColumnsWithUnreliableMetrics();
+        return new Schema(schema.columns().stream()
+                .map(field -> switch (field.type().typeId()) {
+                    case UUID, FLOAT, DOUBLE -> createField(field.fieldId(), Types.StructType.of());
+                    default ->
+                        unreliable.contains(field.name()) ? createField(field.fieldId(), Types.StructType.of()) : field;
+                })
+                .toList());
+    }
+
+    private static void bindSource(ObjectNode partitionField, Map<Integer, Types.NestedField> fields) {
+        int sourceId = partitionField.get("source-id").intValue();
+        if (!TypeUtil.indexById(Types.StructType.of(List.copyOf(fields.values())))
+                .containsKey(sourceId)) {
+            // The values are all NULL, or the transform has a fixed result type, and then it accepts a timestamp.
+            fields.put(sourceId, createField(sourceId, Types.TimestampType.withoutZone()));
+        }
+        detachIntegerTruncation(partitionField, fields);
+    }
+
+    /**
+     * Integer truncation wraps around near the type's minimum, for literals and for stored rows, but the library takes it to
+     * preserve order. Such a field gets a source that no filter names, and the files' column bounds prune instead.
+     */
+    private static void detachIntegerTruncation(ObjectNode partitionField, Map<Integer, Types.NestedField> fields) {
+        Types.NestedField source = fields.get(partitionField.get("source-id").intValue());
+        if (source != null
+                && partitionField.get("transform").asString().startsWith("truncate")
+                && (source.type() instanceof Types.IntegerType || source.type() instanceof Types.LongType)) {
+            int id = PLACEHOLDER_ID_OFFSET + partitionField.get("field-id").intValue();
+            fields.put(id, createField(id, source.type()));
+            partitionField.put("source-id", id);
+        }
+    }
+}

@@ -1,0 +1,197 @@
+package dev.bobbin.connectors.iceberg.scan;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import dev.bobbin.connectors.iceberg.ImportedName;
+import dev.bobbin.formats.parquet.ParquetField;
+import dev.bobbin.formats.parquet.ParquetFooter;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.MappedFields;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the name mappings that may apply to the file of {@code split}. An importer stores the file's metrics under the IDs that its
+ * columns meant at the import. They outlast that manifest and snapshot, and so exclude the names of other schemas.
+ */
+record MappingSelector(
+        SnapshotDescriptor snapshot, MappedFields storedMapping, ParquetFooter footer, IcebergSplit split) {
+    /**
+     * The evidence against a mapping, strongest first.
+     *
+     * @param missingFieldCount the fields that have metrics, but no column
+     * @param duplicateColumnCount the columns that map to the field of another column
+     * @param sizeMismatchCount the fields whose column has another size than in the metrics
+     * @param unmeasuredFieldCount the fields that had a reused name and have a column, but no metrics
+     */
+    private record Conflicts(
+            int missingFieldCount, int duplicateColumnCount, int sizeMismatchCount, int unmeasuredFieldCount) {
+        static final Comparator<Conflicts> ORDER = Comparator.comparingInt(Conflicts::missingFieldCount)
+                .thenComparingInt(Conflicts::duplicateColumnCount)
+                .thenComparingInt(Conflicts::sizeMismatchCount)
+                .thenComparingInt(Conflicts::unmeasuredFieldCount);
+    }
+
+    /** The recorded moves of a name decide, unless another engine may have changed it too, or the metrics contradict them. */
+    List<MappedFields> selectMappings() {
+        if (snapshot.reusedNames().isEmpty() || hasFieldIds()) {
+            return listMappings(List.of());
+        }
+        Set<ImportedName> unrecordedNames =
+                snapshot.reusedNames().findUnrecordedNames(snapshot.nameHistory(), split.sequenceNumber());
+        var expected = findBestMappings(unrecordedNames::contains);
+        if (expected.getKey().missingFieldCount() == 0) {
+            return expected.getValue();
+        }
+        var unrestricted = findBestMappings(_ -> true);
+        return unrestricted.getKey().missingFieldCount() < expected.getKey().missingFieldCount()
+                ? unrestricted.getValue()
+                : expected.getValue();
+    }
+
+    /**
+     * Returns the leaf fields of a reuse that no schema shows any more: a field lacks the column that its metrics describe, and {@code
+     * mapping} gives a column of that size to a field without such metrics. Columns of equal size cannot be told apart, so all count.
+     */
+    Set<Integer> findContradictedFieldIds(MappedFields mapping) {
+        ColumnSizes metrics = split.columnSizes();
+        if (metrics.fieldIds().isEmpty() || hasFieldIds()) {
+            return Set.of();
+        }
+        SetMultimap<Long, Integer> mappedIdsBySize = indexLeavesBySize(mapping);
+        SetMultimap<Long, Integer> missingIdsBySize = LinkedHashMultimap.create();
+        Set<Integer> confirmedIds = new HashSet<>();
+        split.namesAtImport().forEach(name -> confirmedIds.add(name.fieldId()));
+        for (int index = 0; index < metrics.fieldIds().size(); index++) {
+            long sizeBytes = metrics.sizes().get(index);
+            Set<Integer> measuredIds = snapshot.nameHistory()
+                    .findMeasuredFieldIds(metrics.fieldIds().get(index), split.sequenceNumber());
+            Set<Integer> matchingIds = Sets.intersection(measuredIds, mappedIdsBySize.get(sizeBytes));
+            confirmedIds.addAll(matchingIds);
+            if (matchingIds.isEmpty()) {
+                missingIdsBySize.putAll(sizeBytes, measuredIds);
+            }
+        }
+        Set<Integer> contradictedIds = new HashSet<>();
+        for (long sizeBytes : missingIdsBySize.keySet()) {
+            if (!confirmedIds.containsAll(mappedIdsBySize.get(sizeBytes))) {
+                contradictedIds.addAll(missingIdsBySize.get(sizeBytes));
+                contradictedIds.addAll(mappedIdsBySize.get(sizeBytes));
+            }
+        }
+        return contradictedIds;
+    }
+
+    private SetMultimap<Long, Integer> indexLeavesBySize(MappedFields mapping) {
+        ListMultimap<Integer, ParquetField> columns = ArrayListMultimap.create();
+        collectColumns(footer.schema(), mapping, columns);
+        SetMultimap<Long, Integer> idsBySize = LinkedHashMultimap.create();
+        columns.forEach((id, column) -> {
+            if (column instanceof ParquetField.Primitive) {
+                idsBySize.put(sumSizeBytes(column), id);
+            }
+        });
+        return idsBySize;
+    }
+
+    private boolean hasFieldIds() {
+        return footer.schema().fields().stream()
+                .allMatch(field -> field.header().id() != ParquetField.NO_ID);
+    }
+
+    /** Returns those with the fewest conflicts among the recorded mappings and those with the possible names of each schema. */
+    private Map.Entry<Conflicts, List<MappedFields>> findBestMappings(Predicate<ImportedName> isPossible) {
+        return Stream.concat(
+                        Stream.of(List.<ImportedName>of()),
+                        snapshot.reusedNames().versions().stream()
+                                .map(version -> version.names().stream()
+                                        .filter(isPossible)
+                                        .toList()))
+                .distinct()
+                .flatMap(names -> listMappings(names).stream())
+                .distinct()
+                .collect(Collectors.groupingBy(
+                        this::countConflicts, () -> new TreeMap<>(Conflicts.ORDER), Collectors.toList()))
+                .firstEntry();
+    }
+
+    /** The names that the split knows take precedence over {@code assumedNames}. */
+    private List<MappedFields> listMappings(List<ImportedName> assumedNames) {
+        return snapshot.nameHistory()
+                .listMappings(
+                        storedMapping,
+                        snapshot.getSchema(),
+                        split.sequenceNumber(),
+                        Stream.concat(split.namesAtImport().stream(), assumedNames.stream())
+                                .toList());
+    }
+
+    private Conflicts countConflicts(MappedFields mapping) {
+        ListMultimap<Integer, ParquetField> columns = ArrayListMultimap.create();
+        collectColumns(footer.schema(), mapping, columns);
+        Set<Integer> unmeasuredIds = new HashSet<>(columns.keySet());
+        unmeasuredIds.retainAll(
+                split.fieldSizes().isEmpty()
+                        ? Set.<Integer>of()
+                        : snapshot.reusedNames().collectFieldIds());
+        int missingFieldCount = 0;
+        int sizeMismatchCount = 0;
+        for (Map.Entry<Integer, Long> metric : split.fieldSizes().entrySet()) {
+            Set<Integer> measuredIds =
+                    snapshot.nameHistory().findMeasuredFieldIds(metric.getKey(), split.sequenceNumber());
+            unmeasuredIds.removeAll(measuredIds);
+            List<Long> sizes = measuredIds.stream()
+                    .flatMap(id -> columns.get(id).stream())
+                    .map(this::sumSizeBytes)
+                    .toList();
+            missingFieldCount += sizes.isEmpty() ? 1 : 0;
+            sizeMismatchCount += sizes.contains(metric.getValue()) ? 0 : 1;
+        }
+        return new Conflicts(
+                missingFieldCount, columns.size() - columns.keySet().size(), sizeMismatchCount, unmeasuredIds.size());
+    }
+
+    private long sumSizeBytes(ParquetField column) {
+        return footer.rowGroups().stream()
+                .flatMap(group -> column.getLeafIndexes().mapToObj(group.chunks()::get))
+                .mapToLong(ParquetFooter.Chunk::sizeBytes)
+                .sum();
+    }
+
+    /** Adds the descendants of {@code parent} to {@code columns}, by the IDs that {@code mapping} gives them. */
+    private static void collectColumns(
+            ParquetField parent, @Nullable MappedFields mapping, ListMultimap<Integer, ParquetField> columns) {
+        if (mapping == null) {
+            return;
+        }
+        List<ParquetField> children = switch (parent) {
+            case ParquetField.Struct struct -> struct.fields();
+            case ParquetField.ListField list -> List.of(withName(list.element(), "element"));
+            case ParquetField.MapField map -> List.of(withName(map.key(), "key"), withName(map.value(), "value"));
+            case ParquetField.Primitive _, ParquetField.Ambiguous _ -> List.of();
+        };
+        for (ParquetField child : children) {
+            int id = FieldBinder.getId(child, mapping);
+            MappedField mapped = mapping.field(id);
+            if (mapped != null) {
+                columns.put(id, child);
+                collectColumns(child, mapped.nestedMapping(), columns);
+            }
+        }
+    }
+
+    private static ParquetField withName(ParquetField field, String name) {
+        return field.withHeader(field.header().withName(name));
+    }
+}

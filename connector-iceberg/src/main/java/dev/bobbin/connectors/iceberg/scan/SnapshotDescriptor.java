@@ -1,0 +1,179 @@
+package dev.bobbin.connectors.iceberg.scan;
+
+import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.NameHistory;
+import dev.bobbin.connectors.iceberg.ReusedNames;
+import dev.bobbin.connectors.iceberg.RowLineage;
+import dev.bobbin.connectors.iceberg.SnapshotNames;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.formats.parquet.ColumnBinding;
+import dev.bobbin.formats.parquet.ParquetFooter;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.HiddenColumns;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The payload of a table's handle: all that a worker needs to know of a snapshot, so that workers never contact the catalog.
+ *
+ * @param snapshotJson null if the table has no snapshot
+ * @param schemaJson the schema with which the snapshot is read
+ * @param otherFieldsJson the primitive fields that only other schemas have, which partitions and equality deletes may use
+ * @param mayHideReusedNames whether the table has a name mapping and has lost schemas, so that {@code reusedNames} may be incomplete
+ */
+public record SnapshotDescriptor(
+        @Nullable String snapshotJson,
+        String schemaJson,
+        String otherFieldsJson,
+        List<String> specJsons,
+        @Nullable String nameMappingJson,
+        NameHistory nameHistory,
+        ReusedNames reusedNames,
+        boolean mayHideReusedNames,
+        List<SnapshotNames> snapshotNames) {
+    public static SnapshotDescriptor ofCurrent(TableMetadata table) {
+        return of(table, table.currentSnapshot(), table.schema());
+    }
+
+    public static SnapshotDescriptor of(TableMetadata table, @Nullable Snapshot snapshot, Schema schema) {
+        Map<Integer, Types.NestedField> otherFields = new TreeMap<>();
+        // The last definition of a field has the widest type.
+        for (Schema other : new TreeMap<>(table.schemasById()).values()) {
+            TypeUtil.indexById(other.asStruct()).forEach((id, field) -> {
+                if (field.type().isPrimitiveType() && schema.findField(id) == null) {
+                    otherFields.put(id, ManifestScanner.createField(id, field.type()));
+                }
+            });
+        }
+        Set<Integer> usableIds = new HashSet<>();
+        table.schemas().forEach(other -> other.columns().forEach(field -> usableIds.add(field.fieldId())));
+        table.specs().forEach(spec -> spec.fields().forEach(field -> usableIds.add(field.sourceId())));
+        otherFields.keySet().retainAll(usableIds);
+        NameHistory history = NameHistory.of(table);
+        ReusedNames reusedNames = ReusedNames.of(table, history);
+        return new SnapshotDescriptor(
+                snapshot == null ? null : SnapshotParser.toJson(snapshot, false),
+                SchemaParser.toJson(schema),
+                SchemaParser.toJson(new Schema(List.copyOf(otherFields.values()))),
+                table.specs().stream().map(PartitionSpecParser::toJson).toList(),
+                table.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
+                history,
+                reusedNames,
+                table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING) && hasRemovedSchemas(table),
+                SnapshotNames.listAll(table, history, reusedNames));
+    }
+
+    /** Schema IDs are consecutive from 0, and some schema has introduced the last field ID. */
+    private static boolean hasRemovedSchemas(TableMetadata table) {
+        List<Schema> schemas = table.schemas();
+        return schemas.stream().anyMatch(schema -> schema.schemaId() >= schemas.size())
+                || schemas.stream().allMatch(schema -> schema.highestFieldId() < table.lastColumnId());
+    }
+
+    /** Returns whether {@link ManifestScanner#hasReliableMetrics} can be false. */
+    public boolean mayHaveUnreliableMetrics() {
+        return !nameHistory.movedNames().isEmpty()
+                || !reusedNames.staleFieldIds().isEmpty();
+    }
+
+    public Schema getSchema() {
+        // The parser caches its results.
+        return SchemaParser.fromJson(schemaJson);
+    }
+
+    public Types.NestedField getField(Column column) {
+        Types.NestedField field = IcebergTypes.getField(getSchema().asStruct(), column);
+        return field != null
+                ? field
+                : Types.NestedField.from(getMetadataField(column))
+                        .withName(column.name())
+                        .build();
+    }
+
+    private static Types.NestedField getMetadataField(Column hidden) {
+        if (HiddenColumns.LINEAGE.contains(hidden)) {
+            return RowLineage.FIELDS.get(HiddenColumns.LINEAGE.indexOf(hidden));
+        }
+        return hidden.equals(HiddenColumns.PATH) ? MetadataColumns.FILE_PATH : MetadataColumns.ROW_POSITION;
+    }
+
+    Types.NestedField getEqualityField(int id) {
+        return Stream.of(getSchema(), SchemaParser.fromJson(otherFieldsJson))
+                .map(schema -> schema.asStruct().field(id))
+                .filter(field -> field != null && field.type().isPrimitiveType())
+                .findFirst()
+                .orElseThrow(() -> IcebergTypes.createUnsupportedError("equality deletes on nested fields"));
+    }
+
+    /** Returns a function that finds a field in the file of {@code split}. It throws if the file's possible name mappings disagree. */
+    Function<Types.NestedField, ColumnBinding> createBinder(
+            ParquetFooter footer, IntFunction<Optional<Value>> partitionValues, IcebergSplit split) {
+        if (nameMappingJson == null) {
+            return new FieldBinder(footer.schema(), null, partitionValues, split.lineage())::bind;
+        }
+        MappingSelector selector = new MappingSelector(
+                this, NameMappingParser.fromJson(nameMappingJson).asMappedFields(), footer, split);
+        List<MappedFields> mappings = selector.selectMappings();
+        Set<Integer> contradictedIds = new HashSet<>();
+        mappings.forEach(mapping -> contradictedIds.addAll(selector.findContradictedFieldIds(mapping)));
+        List<FieldBinder> binders = mappings.stream()
+                .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
+                .toList();
+        return field -> {
+            boolean isContradicted = !contradictedIds.isEmpty()
+                    && !Collections.disjoint(
+                            contradictedIds,
+                            TypeUtil.indexById(Types.StructType.of(field)).keySet());
+            if (isContradicted
+                    || (binders.size() > 1
+                            && binders.stream()
+                                            .map(binder -> tryBindField(binder, field))
+                                            .distinct()
+                                            .count()
+                                    > 1)) {
+                throw new BobbinException(
+                        ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                        ("Column '%s' is ambiguous in %s: another engine has given a reused column name to another column,"
+                                        + " and the table no longer shows whether the file was imported before or after that."
+                                        + " Delete the file's rows by \"$path\", and import it again with the current column names")
+                                .formatted(field.name(), split.file().location()));
+            }
+            return binders.getFirst().bind(field);
+        };
+    }
+
+    /** Returns empty if the file does not fit the mapping of {@code binder}. */
+    private static Optional<ColumnBinding> tryBindField(FieldBinder binder, Types.NestedField field) {
+        try {
+            return Optional.of(binder.bind(field));
+        } catch (BobbinException e) {
+            if (e.getFailure().hasCode(ConnectorErrorCode.FILE_SCHEMA_MISMATCH)) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+}

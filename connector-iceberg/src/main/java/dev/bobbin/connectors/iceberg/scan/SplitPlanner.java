@@ -1,0 +1,100 @@
+package dev.bobbin.connectors.iceberg.scan;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
+import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.FileEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Schema;
+
+/** Turns the library's scan tasks into splits, one for each row group whose offset the manifest lists. */
+final class SplitPlanner {
+    static final int MAX_DELETE_COUNT = 8;
+    private static final int MAX_PARTITION_VALUE_BYTES = 256;
+
+    private SplitPlanner() {}
+
+    static List<IcebergSplit> createSplits(Schema schema, FileScanTask task, ManifestScanner manifests) {
+        DataFile file = task.file();
+        FileEntry entry = toEntry(file, FileFormat.PARQUET);
+        SortedMap<Integer, Value> partitionValues = IcebergTypes.getIdentityValues(schema, task);
+        List<Integer> omittedFieldIds = List.copyOf(Maps.filterValues(
+                        partitionValues,
+                        value -> value instanceof Value.BytesValue bytes
+                                && bytes.value().length > MAX_PARTITION_VALUE_BYTES)
+                .keySet());
+        partitionValues.keySet().removeAll(omittedFieldIds);
+        List<IcebergSplit.Delete> deletes = task.deletes().size() > MAX_DELETE_COUNT
+                ? null
+                : task.deletes().stream().map(SplitPlanner::toDelete).toList();
+        Set<Long> ends = new TreeSet<>(List.of(entry.sizeBytes()));
+        if (file.splitOffsets() != null) {
+            file.splitOffsets().stream()
+                    .skip(1)
+                    .filter(offset -> offset > 0 && offset < entry.sizeBytes())
+                    .forEach(ends::add);
+        }
+        SortedMap<Integer, Long> fieldSizes = manifests.sumFieldSizes(file);
+        ColumnSizes columnSizes = manifests.getColumnSizes(file);
+        List<IcebergSplit> splits = new ArrayList<>();
+        for (long end : ends) {
+            splits.add(new IcebergSplit(
+                    entry,
+                    getImportId(file),
+                    manifests.getSequenceNumber(file),
+                    manifests.listNamesAtImport(file),
+                    fieldSizes,
+                    columnSizes,
+                    splits.isEmpty() ? 0 : splits.getLast().end(),
+                    end,
+                    partitionValues,
+                    omittedFieldIds,
+                    deletes,
+                    file.firstRowId() == null
+                            ? null
+                            : new IcebergSplit.Lineage(file.firstRowId(), file.dataSequenceNumber())));
+        }
+        return splits;
+    }
+
+    static IcebergSplit.Delete toDelete(DeleteFile file) {
+        if (file.content() == FileContent.EQUALITY_DELETES) {
+
+            return new IcebergSplit.EqualityDeletes(
+                    toEntry(file, FileFormat.PARQUET), getImportId(file), file.equalityFieldIds());
+        }
+        return file.format() == FileFormat.PUFFIN
+                ? new IcebergSplit.DeletionVector(
+                        toEntry(file, FileFormat.PUFFIN),
+                        file.contentOffset(),
+                        file.contentSizeInBytes(),
+                        file.recordCount())
+                : new IcebergSplit.PositionDeletes(toEntry(file, FileFormat.PARQUET), getImportId(file));
+    }
+
+    /** A file that is added again is listed by another manifest, whose name is unique. Sequence numbers are all 0 in format version 1. */
+    private static long getImportId(ContentFile<?> file) {
+        return Hashing.farmHashFingerprint64()
+                .hashUnencodedChars(String.valueOf(file.manifestLocation()))
+                .asLong();
+    }
+
+    private static FileEntry toEntry(ContentFile<?> file, FileFormat expectedFormat) {
+        if (file.format() != expectedFormat || file.keyMetadata() != null) {
+            throw IcebergTypes.createUnsupportedError("%s files (%s)"
+                    .formatted(file.keyMetadata() != null ? "encrypted" : file.format(), file.location()));
+        }
+        return new FileEntry(file.location(), file.fileSizeInBytes(), "");
+    }
+}

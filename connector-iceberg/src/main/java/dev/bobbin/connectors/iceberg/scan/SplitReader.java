@@ -1,0 +1,142 @@
+package dev.bobbin.connectors.iceberg.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.formats.parquet.ColumnBinding;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.formats.parquet.ParquetFooter;
+import dev.bobbin.spi.ScanRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types;
+
+/** Reads the rows of data files, except those that their delete files remove. */
+public final class SplitReader {
+    private final FileStorage storage;
+    private final FooterCache footers;
+    private final FileIO manifestFiles;
+    private final DeleteLoader deleteLoader;
+    private final Cache<SnapshotDescriptor, DeleteIndex> deleteIndexes = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .weigher((SnapshotDescriptor _, DeleteIndex index) -> index.estimateSizeBytes())
+            .build();
+
+    public SplitReader(FileStorage storage, FooterCache footers) {
+        this.storage = storage;
+        this.footers = footers;
+        manifestFiles = StorageFileIo.createWithManifestCache(storage);
+        deleteLoader = new DeleteLoader(storage, footers);
+    }
+
+    public ManifestScanner createScanner(SnapshotDescriptor snapshot) {
+        return new ManifestScanner(snapshot, manifestFiles);
+    }
+
+    public BatchSource openSplit(SnapshotDescriptor snapshot, IcebergSplit split, ScanRequest request) {
+        ParquetFooter footer = footers.getFooter(storage, split.file(), split.importId());
+        List<IcebergSplit.Delete> deletes = split.deletes() != null
+                ? split.deletes()
+                : deleteIndexes
+                        .get(snapshot, _ -> new DeleteIndex(createScanner(snapshot)))
+                        .getDeletes(split.file());
+        List<ParquetFooter.RowGroup> rowGroups = footer.rowGroups().stream()
+                .filter(group -> group.getOffset() >= split.start() && group.getOffset() < split.end())
+                .toList();
+        long startRow = rowGroups.isEmpty() ? 0 : rowGroups.getFirst().firstRow();
+        long endRow = rowGroups.isEmpty()
+                ? 0
+                : rowGroups.getLast().firstRow() + rowGroups.getLast().rowCount();
+        return new IcebergScan(
+                storage,
+                rowGroups,
+                createBinder(snapshot, footer, split),
+                deleteLoader.loadDeletes(snapshot, deletes, split.file(), startRow, endRow),
+                snapshot,
+                split,
+                request);
+    }
+
+    /** Returns the rows of {@code dataFile} that any of {@code deleteFiles}, position deletes or deletion vectors, deletes. */
+    public PositionDeleteIndex loadPositions(DataFile dataFile, List<DeleteFile> deleteFiles) {
+        return deleteLoader.loadPositions(
+                deleteFiles.stream().map(SplitPlanner::toDelete).toList(),
+                new FileEntry(dataFile.location(), dataFile.fileSizeInBytes(), ""));
+    }
+
+    /** Reads the file of {@code task} only if it has deletes. */
+    public long countLiveRows(SnapshotDescriptor snapshot, FileScanTask task) {
+        if (task.deletes().isEmpty()) {
+            return task.file().recordCount();
+        }
+        long rowCount = 0;
+        for (IcebergSplit split : SplitPlanner.createSplits(snapshot.getSchema(), task, createScanner(snapshot))) {
+            try (BatchSource scan = openSplit(snapshot, split, ScanRequest.ofColumns(List.of()))) {
+                for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
+                    rowCount += batch.rowCount();
+                }
+            }
+        }
+        return rowCount;
+    }
+
+    /** Returns a copy of the task's file for each row group, with the footer's metrics for the top-level fields {@code fieldIds}. */
+    public List<DataFile> readRowGroupMetrics(
+            SnapshotDescriptor snapshot, ManifestScanner scanner, FileScanTask task, Set<Integer> fieldIds) {
+        IcebergSplit split =
+                SplitPlanner.createSplits(snapshot.getSchema(), task, scanner).getFirst();
+        ParquetFooter footer = footers.getFooter(storage, split.file(), split.importId());
+        Function<Types.NestedField, ColumnBinding> binder = createBinder(snapshot, footer, split);
+        Map<Types.NestedField, ColumnBinding> bindings =
+                Maps.toMap(Iterables.transform(fieldIds, snapshot.getSchema()::findField), binder::apply);
+        return footer.rowGroups().stream()
+                .map(rowGroup -> DataFiles.builder(task.spec())
+                        .copy(task.file())
+                        .withMetrics(RowGroupMetrics.createMetrics(rowGroup, bindings))
+                        .build())
+                .toList();
+    }
+
+    Function<Types.NestedField, ColumnBinding> createBinder(
+            SnapshotDescriptor snapshot, ParquetFooter footer, IcebergSplit split) {
+        return snapshot.createBinder(
+                footer,
+                id -> split.omittedFieldIds().contains(id)
+                        ? Optional.ofNullable(
+                                readPartitionValues(snapshot, split.file()).get(id))
+                        : split.findConstant(id),
+                split);
+    }
+
+    /** Only an imported file, which lacks its partition columns, needs this. */
+    private Map<Integer, Value> readPartitionValues(SnapshotDescriptor snapshot, FileEntry file) {
+        Map<Integer, Value> values = new TreeMap<>();
+        createScanner(snapshot).forEachFile(Expressions.alwaysTrue(), false, task -> {
+            if (task.file().location().equals(file.location())) {
+                values.putAll(IcebergTypes.getIdentityValues(snapshot.getSchema(), task));
+            }
+        });
+        return values;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.bobbin.connectors.iceberg.schema;
+
+import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.ViewDefinition;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.spi.View;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.view.SQLViewRepresentation;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewVersion;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between Bobbin's views and Iceberg's. */
+public final class IcebergViews {
+    /** Trino's name for the owner of a view with SECURITY DEFINER. */
+    private static final String OWNER_PROPERTY = "trino.run-as-owner";
+
+    private IcebergViews() {}
+
+    public static View describeView(QualifiedName name, ViewMetadata metadata) {
+        ViewVersion version = metadata.currentVersion();
+        String sql = Streams.stream(Iterables.filter(version.representations(), SQLViewRepresentation.class))
+                .filter(representation -> representation.dialect().equalsIgnoreCase(ViewDefinition.DIALECT))
+                .map(SQLViewRepresentation::sql)
+                .findFirst()
+                .orElseThrow(() -> new BobbinException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "View %s has no SQL text in the dialect '%s'".formatted(name, ViewDefinition.DIALECT)));
+        return new View(
+                sql,
+                IcebergTypes.toColumns(metadata.schema().asStruct()),
+                version.defaultCatalog(),
+                version.defaultNamespace().isEmpty()
+                        ? null
+                        : version.defaultNamespace().toString(),
+                Strings.emptyToNull(metadata.properties().get(OWNER_PROPERTY)),
+                Strings.emptyToNull(metadata.properties().get(TableDefinitions.COMMENT_PROPERTY)),
+                metadata.schema().columns().stream()
+                        .filter(field -> field.doc() != null)
+                        .collect(Collectors.toMap(
+                                field -> field.name().toLowerCase(Locale.ROOT), Types.NestedField::doc)));
+    }
+
+    /** @param replaced the view's current metadata, whose properties a replacement can overwrite but not remove */
+    public static ViewDefinition toDefinition(View view, @Nullable ViewMetadata replaced, String key) {
+        Map<String, String> properties = new TreeMap<>(Map.of(
+                Metastore.KEY_PROPERTY,
+                key,
+                OWNER_PROPERTY,
+                Strings.nullToEmpty(view.owner()),
+                TableDefinitions.COMMENT_PROPERTY,
+                Strings.nullToEmpty(view.comment())));
+        properties
+                .entrySet()
+                .removeIf(entry -> entry.getValue().isEmpty()
+                        && (replaced == null || !replaced.properties().containsKey(entry.getKey())));
+        if (replaced != null) {
+            properties.put(org.apache.iceberg.view.ViewProperties.REPLACE_DROP_DIALECT_ALLOWED, "true");
+        }
+        return new ViewDefinition(
+                view.sql(),
+                new SchemaConverter(true).toSchema(view.toDefinition().columns()),
+                view.catalog(),
+                view.schema() == null ? Namespace.empty() : Namespace.of(view.schema()),
+                properties);
+    }
+
+    /** Returns the view's directory if it is named after an idempotency key, and so holds only the view's versions. */
+    public static Optional<String> findOwnedDirectory(ViewMetadata view) {
+        return Optional.of(view.location())
+                .filter(location ->
+                        view.properties().containsKey(Metastore.KEY_PROPERTY) && location.matches(".*-[0-9a-f]{32}"));
+    }
+}

@@ -1,0 +1,66 @@
+package dev.bobbin.connectors.iceberg.writer;
+
+import com.google.common.collect.Maps;
+import dev.bobbin.connectors.iceberg.RowLineage;
+import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
+import dev.bobbin.formats.parquet.write.PageEncoder;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.TypeUtil;
+
+/**
+ * The table metadata that a worker needs to write a table's data files.
+ *
+ * @param properties those of the table that concern data files; others may be secret
+ * @param storesLineage whether the files have the fields of {@link RowLineage} after the table's columns
+ */
+public record FileLayout(String schemaJson, String specJson, Map<String, String> properties, boolean storesLineage) {
+
+    private static final Pattern FILE_PROPERTY =
+            Pattern.compile("write\\.(parquet\\..*|metadata\\.metrics\\..*|target-file-size-bytes)");
+
+    public static FileLayout of(TableMetadata table) {
+        return new FileLayout(
+                SchemaParser.toJson(table.schema()),
+                PartitionSpecParser.toJson(table.spec()),
+                new TreeMap<>(Maps.filterKeys(table.properties(), FILE_PROPERTY.asMatchPredicate()::test)),
+                false);
+    }
+
+    /** Returns the layout for files that replace existing rows of {@code table}. */
+    public static FileLayout ofReplacedRows(TableMetadata table) {
+        FileLayout layout = of(table);
+        return new FileLayout(
+                layout.schemaJson,
+                layout.specJson,
+                layout.properties,
+                RowLineage.isTracked(table.formatVersion(), table.schema()));
+    }
+
+    /** Returns the schema of the rows that a writer takes. */
+    public Schema getFileSchema() {
+        return storesLineage ? TypeUtil.join(getSchema(), new Schema(RowLineage.FIELDS)) : getSchema();
+    }
+
+    public Schema getSchema() {
+        return SchemaParser.fromJson(schemaJson);
+    }
+
+    public PartitionSpec getSpec() {
+        return PartitionSpecParser.fromJson(getSchema(), specJson);
+    }
+
+    PageEncoder createPageEncoder() {
+        return new PageEncoder(
+                properties.getOrDefault(
+                        TableProperties.PARQUET_COMPRESSION, TableProperties.PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0),
+                Boolean.parseBoolean(properties.get(TableDefinitions.DELTA_ENCODING_PROPERTY)));
+    }
+}

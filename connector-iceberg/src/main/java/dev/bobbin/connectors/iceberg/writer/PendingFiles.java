@@ -1,0 +1,57 @@
+package dev.bobbin.connectors.iceberg.writer;
+
+import dev.bobbin.filesystem.OutputFile;
+import dev.bobbin.spi.io.BackgroundIo;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+
+/** Syncs or uploads complete files in the background, so that their writer does not wait for each in turn. */
+final class PendingFiles {
+    private static final int MAX_FILE_COUNT = 16;
+
+    private record PendingFile(CompletableFuture<Void> completion, long retainedBytes) {}
+
+    private final long memoryLimitBytes;
+    private final Deque<PendingFile> files = new ArrayDeque<>();
+    private long retainedBytes;
+
+    PendingFiles(long memoryLimitBytes) {
+        this.memoryLimitBytes = memoryLimitBytes;
+    }
+
+    /** Takes ownership of {@code file}. It may wait for earlier files, and throw their failure. */
+    void add(OutputFile file) {
+        long sizeBytes = file.getRetainedBytes();
+        retainedBytes += sizeBytes;
+        files.add(new PendingFile(
+                BackgroundIo.run(() -> {
+                    try (file) {
+                        file.finish();
+                    }
+                }),
+                sizeBytes));
+        while (files.size() > MAX_FILE_COUNT || retainedBytes > memoryLimitBytes) {
+            awaitOldest();
+        }
+    }
+
+    /** Returns when every file is durable. */
+    void awaitAll() {
+        while (!files.isEmpty()) {
+            awaitOldest();
+        }
+    }
+
+    /** Waits until every pending file has completed or failed, and ignores the failures. */
+    void abandonAll() {
+        files.forEach(file -> file.completion().exceptionally(_ -> null).join());
+        files.clear();
+    }
+
+    private void awaitOldest() {
+        PendingFile oldest = files.remove();
+        retainedBytes -= oldest.retainedBytes();
+        BackgroundIo.await(oldest.completion());
+    }
+}

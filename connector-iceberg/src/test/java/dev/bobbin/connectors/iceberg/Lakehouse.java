@@ -1,0 +1,202 @@
+package dev.bobbin.connectors.iceberg;
+
+import com.google.common.collect.Lists;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BatchBuilder;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.spi.ColumnDefinition;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.write.CommitFence;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.Compaction;
+import dev.bobbin.spi.write.RowChange;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.TableWriter;
+import dev.bobbin.spi.write.WritableCatalog;
+import dev.bobbin.spi.write.WritePlan;
+import dev.bobbin.testkit.Scans;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Runs the steps of statements against one node's view of a writable catalog. Tables are in the schema {@code s}. */
+public record Lakehouse(WritableCatalog catalog) {
+    public static final CommitFence LEADER = () -> {};
+
+    private static final AtomicLong LAST_KEY = new AtomicLong();
+    private static final Map<String, Set<CommitFence>> PERMITTED_CALLS = new ConcurrentHashMap<>();
+    private static final long MEMORY_LIMIT_BYTES = 64 << 20;
+
+    /** A change whose files are written. */
+    public record Write(ChangeHandle handle, List<byte[]> files) {
+        public static Write of(ChangeHandle handle) {
+            return new Write(handle, List.of());
+        }
+    }
+
+    /** @param properties without the prefix {@code catalog.<name>.} */
+    public static Lakehouse connect(Map<String, String> properties) {
+        Map<String, String> keys = properties.entrySet().stream()
+                .collect(Collectors.toMap(entry -> "catalog.lake." + entry.getKey(), Map.Entry::getValue));
+        return new Lakehouse(
+                (WritableCatalog) CatalogLoader.load(Configuration.of(keys)).getCatalog("lake"));
+    }
+
+    public static String createKey() {
+        return "%032x".formatted(LAST_KEY.incrementAndGet());
+    }
+
+    public static TableDefinition defineTable(List<Column> columns, String... partitioning) {
+        return new TableDefinition(
+                TableDefinition.ofColumns(columns).columns(), null, List.of(partitioning), List.of(), null, null);
+    }
+
+    public static Batch toBatch(List<ColumnDefinition> columns, List<List<Value>> rows) {
+        BatchBuilder builder =
+                new BatchBuilder(columns.stream().map(ColumnDefinition::type).toList(), rows.size());
+        rows.forEach(builder::appendValues);
+        return builder.build();
+    }
+
+    public void createSchema(String schema) {
+        execute(Write.of(catalog.beginCreateSchema(createKey(), schema, SaveMode.FAIL)));
+    }
+
+    public Write prepareCreate(String table, TableDefinition definition, SaveMode mode, List<List<Value>> rows) {
+        return writeRows(catalog.beginCreateTable(createKey(), "s", table, definition, mode, List.of()), rows);
+    }
+
+    public Write prepareRewrite(String table, TableDefinition definition, Table source) {
+        return writeRows(
+                catalog.beginCreateTable(createKey(), "s", table, definition, SaveMode.REPLACE, List.of(source)),
+                Scans.readRows(catalog, source));
+    }
+
+    public Write prepareInsert(String table, List<List<Value>> rows) {
+        return writeRows(catalog.beginInsert(createKey(), "s", table), rows);
+    }
+
+    public Write prepareDelete(String table, Expression filter) {
+        return Write.of(
+                catalog.beginDeleteFiles(createKey(), getTable(table), filter).orElseThrow());
+    }
+
+    public Write prepareDrop(String table) {
+        return Write.of(catalog.beginDropTable(createKey(), "s", table));
+    }
+
+    public Write prepareRename(String table, String newName) {
+        return Write.of(catalog.beginRenameTable(createKey(), "s", table, "s", newName));
+    }
+
+    public Write writeRows(WritePlan plan, List<List<Value>> rows) {
+        TableWriter writer = catalog.openWriter(plan.handle(), MEMORY_LIMIT_BYTES);
+        Lists.partition(rows, Batch.TARGET_ROW_COUNT).forEach(part -> writer.append(toBatch(plan.columns(), part)));
+        return new Write(plan.handle(), writer.finish());
+    }
+
+    /** Like the coordinators' log, it remembers which calls of any node have passed their fence. */
+    public CommitResult commit(Write write, CommitFence fence) {
+        Set<CommitFence> permitted =
+                PERMITTED_CALLS.computeIfAbsent(write.handle().idempotencyKey(), _ -> ConcurrentHashMap.newKeySet());
+        return catalog.commit(write.handle(), write.files(), new CommitFence() {
+            @Override
+            public void checkLeadership() {
+                permitted.add(this);
+                fence.checkLeadership();
+            }
+
+            @Override
+            public boolean mayHavePassed() {
+                return permitted.stream().anyMatch(call -> !call.equals(this));
+            }
+        });
+    }
+
+    /** Commits and cleans up twice, as a coordinator does. Returns the row count, or throws the rejection. */
+    public long execute(Write write) {
+        CommitResult result = commit(write, LEADER);
+        boolean committed = result instanceof CommitResult.Committed;
+        catalog.cleanUp(write.handle(), committed ? write.files() : List.of(), committed);
+        catalog.cleanUp(write.handle(), committed ? write.files() : List.of(), committed);
+        return switch (result) {
+            case CommitResult.Committed(long rowCount, List<String> _) -> rowCount;
+            case CommitResult.Rejected(BobbinException cause) -> throw cause;
+        };
+    }
+
+    public Table getTable(String table) {
+        return Scans.getTable(catalog, "s", table);
+    }
+
+    public List<List<Value>> readRows(String table) {
+        return Scans.readRows(catalog, getTable(table));
+    }
+
+    public static List<Path> listFiles(Path directory, String suffix) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory)) {
+            return paths.filter(
+                            path -> Files.isRegularFile(path) && path.toString().endsWith(suffix))
+                    .toList();
+        }
+    }
+
+    /** Deletes the rows whose first column is in {@code ids}. Each list is written by a task of its own. */
+    public Write prepareRowDelete(String name, Expression filter, List<List<Integer>> ids) {
+        return prepareRowDelete(RowChange.Kind.MERGE, name, filter, ids);
+    }
+
+    public Write prepareRowDelete(RowChange.Kind kind, String name, Expression filter, List<List<Integer>> ids) {
+        Table table = getTable(name);
+        WritePlan plan = catalog.beginRowChange(createKey(), new RowChange(kind, table, filter, List.of(table)));
+        List<ColumnDefinition> columns = TableDefinition.ofColumns(
+                        Stream.concat(table.getAllColumns().stream(), Stream.of(new Column("adds", SimpleType.BOOLEAN)))
+                                .toList())
+                .columns();
+        List<List<Value>> rows = Scans.readRows(catalog, table, ScanRequest.ofColumns(table.getAllColumns()));
+        List<byte[]> files = new ArrayList<>();
+        for (List<Integer> taskIds : ids) {
+            files.addAll(writeRows(
+                            new WritePlan(plan.handle(), columns, List.of(), List.of()),
+                            rows.stream()
+                                    .filter(row -> taskIds.stream()
+                                            .anyMatch(id -> row.getFirst().equals(Value.of(id))))
+                                    .map(row -> Stream.concat(row.stream(), Stream.of(Value.of(false)))
+                                            .toList())
+                                    .toList())
+                    .files());
+        }
+        return new Write(plan.handle(), files);
+    }
+
+    public Write prepareOptimize(String table) {
+        return prepareOptimize(table, Expression.TRUE);
+    }
+
+    public Write prepareOptimize(String table, Expression filter) {
+        Compaction compaction = catalog.beginOptimize(createKey(), getTable(table), filter, Long.MAX_VALUE);
+        List<Column> columns = compaction
+                .source()
+                .getAllColumns()
+                .subList(0, compaction.write().columns().size());
+        return writeRows(
+                compaction.write(), Scans.readRows(catalog, compaction.source(), ScanRequest.ofColumns(columns)));
+    }
+}

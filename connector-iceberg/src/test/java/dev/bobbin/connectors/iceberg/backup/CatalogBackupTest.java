@@ -1,0 +1,280 @@
+package dev.bobbin.connectors.iceberg.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.reflect.Reflection;
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.config.IcebergConnector;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.write.SaveMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@ValueSource(strings = {"iceberg", "iceberg-jdbc"})
+class CatalogBackupTest {
+    private static final TableDefinition DEFINITION =
+            Lakehouse.defineTable(List.of(new Column("id", SimpleType.BIGINT)));
+    private static final String QUOTED_NAME = "it's";
+
+    private final String type;
+    private Path warehouse;
+    private Path target;
+    private Map<String, String> properties;
+    private Lakehouse lake;
+
+    CatalogBackupTest(String type) {
+        this.type = type;
+    }
+
+    @BeforeEach
+    void createTables(@TempDir Path root) throws IOException {
+        warehouse = Files.createDirectory(root.resolve("warehouse"));
+        target = root.resolve("backup");
+        properties = Map.of(
+                "type",
+                type,
+                "location",
+                warehouse.toString(),
+                "uri",
+                "jdbc:sqlite:" + warehouse.resolve("catalog.db"));
+        lake = Lakehouse.connect(properties);
+        lake.createSchema("s");
+        lake.createSchema("empty");
+        for (String table : List.of("t", QUOTED_NAME)) {
+            lake.execute(lake.prepareCreate(table, DEFINITION, SaveMode.FAIL, createRows(1)));
+            lake.execute(lake.prepareInsert(table, createRows(2)));
+        }
+    }
+
+    @Test
+    void restoresTablesWhoseFilesWereDeletedDuringTheBackup() throws Exception {
+        CatalogBackup.Summary summary = copyWhile(
+                () -> {
+                    lake.execute(lake.prepareOptimize("t"));
+                    lake.execute(Write.of(
+                            lake.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1)));
+                },
+                () -> {
+                    lake.execute(lake.prepareCreate("new", DEFINITION, SaveMode.FAIL, lake.readRows("t")));
+                    lake.execute(lake.prepareDrop("t"));
+                    lake.execute(lake.prepareRename("new", "t"));
+                },
+                () -> lake.execute(lake.prepareInsert("t", createRows(3))));
+        Lakehouse restored = restoreBackup();
+
+        assertThat(summary.problems()).isEmpty();
+        assertThat(restored.catalog().listSchemas()).containsExactly("empty", "s");
+        assertThat(restored.readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(1, 2));
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(3);
+        restored.execute(restored.prepareInsert(QUOTED_NAME, createRows(3)));
+        assertThat(restored.readRows(QUOTED_NAME)).containsExactlyInAnyOrderElementsOf(createRows(1, 2, 3));
+    }
+
+    @Test
+    void namesAMissingFileAndCopiesTheOtherTables() throws Exception {
+        Path missing = Lakehouse.listFiles(warehouse, ".parquet").stream()
+                .filter(file -> file.toString().contains("/s/t-"))
+                .findFirst()
+                .orElseThrow();
+        Files.delete(missing);
+
+        assertThat(copyWhile().problems()).containsExactly("s.t: File %s does not exist".formatted(missing));
+        assertThat(restoreBackup().readRows(QUOTED_NAME)).hasSize(2);
+    }
+
+    @Test
+    void aTableOutsideTheLocationWorksOnlyInARestoreAtTheOriginalPath(@TempDir Path otherLocation) throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no table outside its location");
+        Lakehouse other = Lakehouse.connect(
+                Map.of("type", type, "location", otherLocation.toString(), "uri", properties.get("uri")));
+        other.execute(other.prepareCreate("outside", DEFINITION, SaveMode.FAIL, createRows(1)));
+        copyWhile();
+        String copyUri = "jdbc:sqlite:" + target.resolveSibling("copy.db");
+        restoreRows(copyUri, target);
+        Lakehouse copy = Lakehouse.connect(Map.of("type", type, "location", target.toString(), "uri", copyUri));
+
+        for (String table : List.of("t", QUOTED_NAME, "outside")) {
+            copy.execute(copy.prepareDrop(table));
+        }
+
+        assertThat(lake.readRows("outside")).hasSize(1);
+        assertThat(restoreBackup().readRows("outside")).hasSize(1);
+    }
+
+    @Test
+    void aRestoreDeletesFilesOnlyInTheOriginalsDatabase() throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no database");
+        copyWhile();
+        String copyUri = "jdbc:sqlite:" + target.resolveSibling("copy.db");
+        restoreRows(copyUri, target);
+        Lakehouse copy = Lakehouse.connect(Map.of("type", type, "location", warehouse.toString(), "uri", copyUri));
+
+        copy.execute(copy.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+
+        Lakehouse restored = restoreBackup();
+        restored.execute(restored.prepareDrop("t"));
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(2);
+    }
+
+    @Test
+    void refusesAnEmptyMountPoint() throws IOException {
+        PathUtils.deleteDirectory(warehouse);
+        Files.createDirectory(warehouse);
+
+        assertThatThrownBy(this::copyWhile).hasMessageContaining("check that it is mounted");
+        assertThat(warehouse.getParent().toFile().list()).containsExactly("warehouse");
+        assertThat(warehouse).isEmptyDirectory();
+    }
+
+    @Test
+    void refusesADatabaseWithoutTheCatalog() {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no database");
+        properties = Map.of("type", type, "uri", properties.get("uri"), "jdbc.catalog-name", "other");
+
+        assertThatThrownBy(this::copyWhile).hasMessageContaining("has no catalog 'other'");
+        assertThat(target).doesNotExist();
+    }
+
+    @Test
+    void copiesACatalogWhoseSchemasWereAllDropped() throws IOException {
+        lake.execute(lake.prepareDrop("t"));
+        lake.execute(lake.prepareDrop(QUOTED_NAME));
+        for (String schema : List.of("s", "empty")) {
+            lake.execute(Write.of(lake.catalog().beginDropSchema(Lakehouse.createKey(), schema, List.of())));
+        }
+
+        assertThat(copyWhile().relationCount()).isZero();
+    }
+
+    @Test
+    void aRestoreKeepsTheOriginMarkers() throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"));
+        String dumpUri = upgradeAfterDump();
+        var _ = copyWhile();
+        var _ = restoreBackup();
+
+        assertDropKeepsFiles(dumpUri);
+    }
+
+    @Test
+    void aRestoreDoesNotDeclareTheOtherCatalogsOfADumpOriginals() throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"));
+        String dumpUri = upgradeAfterDump();
+        var _ = copyWhile();
+        Path script = target.resolve("catalog-rows.sql");
+        Files.writeString(
+                script,
+                Files.readString(script).replace("'lake'", "'other'").replaceAll("INSERT INTO iceberg_tables .*", ""));
+        restoreRows(dumpUri, target);
+
+        assertDropKeepsFiles(dumpUri);
+    }
+
+    /** The steps are those of docs/operations.md. */
+    @Test
+    void aRestoreIntoASharedLocationKeepsTheOtherCatalog() throws Exception {
+        String otherUri = "jdbc:sqlite:" + warehouse.resolveSibling("other.db");
+        Lakehouse other =
+                Lakehouse.connect(Map.of("type", "iceberg-jdbc", "uri", otherUri, "location", warehouse.toString()));
+        other.createSchema("s");
+        other.execute(other.prepareCreate("t", DEFINITION, SaveMode.FAIL, createRows(7)));
+        var _ = copyWhile();
+        lake.execute(lake.prepareDrop("t"));
+
+        if (type.equals("iceberg")) {
+            PathUtils.deleteDirectory(warehouse.resolve("catalog-log"));
+            PathUtils.deleteDirectory(warehouse.resolve("catalog-log-end"));
+        } else {
+            restoreRows(properties.get("uri"), target);
+        }
+        PathUtils.copyDirectory(target, warehouse, StandardCopyOption.REPLACE_EXISTING);
+
+        assertThat(Lakehouse.connect(properties).readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(1, 2));
+        assertThat(other.readRows("t")).isEqualTo(createRows(7));
+    }
+
+    /** Returns the URI of a copy of the database as release 0.2.0 leaves it. */
+    private String upgradeAfterDump() throws IOException, SQLException {
+        try (Connection connection = DriverManager.getConnection(properties.get("uri"));
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("DROP TABLE bobbin_origins");
+        }
+        Path dump = Files.copy(warehouse.resolve("catalog.db"), warehouse.resolveSibling("dump.db"));
+        Lakehouse.connect(properties).createSchema("upgraded");
+        return "jdbc:sqlite:" + dump;
+    }
+
+    private void assertDropKeepsFiles(String uri) throws IOException {
+        Path location = Files.createDirectory(warehouse.resolveSibling("staging"));
+        Lakehouse copy = Lakehouse.connect(Map.of("type", type, "uri", uri, "location", location.toString()));
+
+        copy.execute(copy.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    /** Runs one of {@code jobs} between each read of the catalog and the copy of its files. */
+    private CatalogBackup.Summary copyWhile(Runnable... jobs) throws IOException {
+        CatalogBackup backup = IcebergConnector.createBackup(
+                Configuration.of(properties.entrySet().stream()
+                        .collect(Collectors.toMap(entry -> "catalog.lake." + entry.getKey(), Map.Entry::getValue))),
+                "lake");
+        Queue<Runnable> remainingJobs = new ArrayDeque<>(List.of(jobs));
+        PointerStore store = Reflection.newProxy(PointerStore.class, (_, _, _) -> {
+            PointerStore.Checkpoint checkpoint = backup.store().createCheckpoint();
+            if (!remainingJobs.isEmpty()) {
+                remainingJobs.remove().run();
+            }
+            return checkpoint;
+        });
+        return new CatalogBackup(store, backup.storage(), backup.warehouse(), backup.calls()).copyTo(target);
+    }
+
+    private Lakehouse restoreBackup() throws IOException, SQLException {
+        PathUtils.deleteDirectory(warehouse);
+        Files.move(target, warehouse);
+        if (type.equals("iceberg-jdbc")) {
+            restoreRows(properties.get("uri"), warehouse);
+        }
+        return Lakehouse.connect(properties);
+    }
+
+    private static void restoreRows(String uri, Path backup) throws IOException, SQLException {
+        try (Connection connection = DriverManager.getConnection(uri);
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate(Files.readString(backup.resolve("catalog-rows.sql")));
+        }
+    }
+
+    private static List<List<Value>> createRows(long... ids) {
+        return LongStream.of(ids).mapToObj(id -> List.<Value>of(Value.of(id))).toList();
+    }
+}

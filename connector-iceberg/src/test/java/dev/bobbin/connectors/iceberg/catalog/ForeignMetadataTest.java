@@ -1,0 +1,69 @@
+package dev.bobbin.connectors.iceberg.catalog;
+
+import static dev.bobbin.testkit.TestPredicates.compare;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.Table;
+import dev.bobbin.testkit.DuckDb;
+import dev.bobbin.testkit.Scans;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+
+/** Another engine's bounds and partition values can describe a row differently from the value that Bobbin reads. */
+class ForeignMetadataTest extends SharedTableFixture {
+    @Test
+    void ignoresTheBoundsOfDatesInTheJulianCalendar() throws IOException {
+        table.updateSchema().addColumn("delivered", Types.DateType.get()).commit();
+        long day = LocalDate.of(1, 1, 1).toEpochDay();
+        int storedDay = (int) day - 2;
+        Path file = root.resolve("legacy.parquet");
+        DuckDb.writeParquet(
+                file,
+                "SELECT DATE '1970-01-01' + (%d) AS delivered".formatted(storedDay),
+                "FIELD_IDS {delivered: 3}, KV_METADATA {'org.apache.spark.version': '2.4.8'}");
+        Map<Integer, ByteBuffer> bounds = Map.of(3, Conversions.toByteBuffer(Types.DateType.get(), storedDay));
+        table.newAppend()
+                .appendFile(DataFiles.builder(table.spec())
+                        .withPath(file.toString())
+                        .withFileSizeInBytes(Files.size(file))
+                        .withMetrics(new Metrics(1L, null, Map.of(3, 1L), Map.of(3, 0L), null, bounds, bounds))
+                        .build())
+                .commit();
+
+        Table loaded = getTable();
+        assertThat(Scans.readRows(catalog, loaded, "delivered")).containsExactly(List.of(Value.of(day)));
+        assertThat(countSplits(loaded, compare(Operators.EQUAL, 2, SimpleType.DATE, Value.of(day))))
+                .isEqualTo(1);
+        Expression otherDays = compare(Operators.NOT_EQUAL, 2, SimpleType.DATE, Value.of(day));
+        assertThat(getLakehouse().catalog().beginDeleteFiles("key", loaded, otherDays))
+                .isEmpty();
+    }
+
+    @Test
+    void doesNotSeparateEqualTextByItsBucket() throws IOException {
+        table.updateSpec().addField("part", Expressions.bucket("Name", 8)).commit();
+        append(ROWS.formatted(0, 1), FIELD_IDS, "part=1");
+        append(ROWS.formatted(0, 1), FIELD_IDS, "part=2");
+        Table loaded = getTable();
+        assertThat(loaded.listSplits(loaded.getColumns(), Expression.TRUE))
+                .extracting(Split::bucket)
+                .hasSize(2)
+                .containsOnlyNulls();
+    }
+}

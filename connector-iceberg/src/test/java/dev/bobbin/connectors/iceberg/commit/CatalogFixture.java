@@ -1,0 +1,165 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.RestCatalogServer;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.ErrorCode;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.TimestampType;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.View;
+import dev.bobbin.spi.write.CommitFence;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.SaveMode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import org.assertj.core.api.ThrowableAssert;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two nodes that share a catalog, whose table {@code t} has four rows. */
+abstract class CatalogFixture {
+    static final TimestampType TIMESTAMP = new TimestampType(6, false);
+    static final List<Column> COLUMNS = List.of(
+            new Column("id", SimpleType.BIGINT),
+            new Column("region", VarcharType.VARCHAR),
+            new Column("at", TIMESTAMP));
+    static final TableDefinition DEFINITION = Lakehouse.defineTable(COLUMNS, "region", "day(at)");
+    static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
+    static final long START_DAY = 20_000;
+    static final long START_MICROS = START_DAY * MICROS_PER_DAY;
+
+    final String type;
+
+    @TempDir
+    Path root;
+
+    Path warehouse;
+    RestCatalogServer server;
+    Map<String, String> properties;
+    Lakehouse first;
+    Lakehouse second;
+
+    CatalogFixture(String type) {
+        this.type = type;
+    }
+
+    @BeforeEach
+    void createCatalog() throws Exception {
+        warehouse = Files.createDirectory(root.resolve("warehouse"));
+        properties = new HashMap<>(Map.of("type", type, "location", warehouse.toString(), "outage-timeout", "1s"));
+        if (type.equals("iceberg-rest")) {
+            server = new RestCatalogServer(root.resolve("catalog.db"), warehouse);
+            properties.putAll(Map.of("uri", server.getUri().toString(), "rest.token", RestCatalogServer.TOKEN));
+        } else if (type.equals("iceberg-jdbc")) {
+            properties.put("uri", "jdbc:sqlite:" + root.resolve("catalog.db"));
+        }
+        first = Lakehouse.connect(properties);
+        second = Lakehouse.connect(properties);
+        first.createSchema("s");
+        first.execute(first.prepareCreate("t", DEFINITION, SaveMode.FAIL, createRows(0, 4)));
+    }
+
+    @AfterEach
+    void stopServer() throws Exception {
+        if (server != null) {
+            server.close();
+        }
+    }
+
+    void changeAsOtherEngine(Consumer<Table> change) {
+        useCatalogAsOtherEngine(other -> change.accept(other.loadTable(TableIdentifier.of("s", "t"))));
+    }
+
+    void useCatalogAsOtherEngine(Consumer<JdbcCatalog> change) {
+        assumeTrue(!type.equals("iceberg"), "Other engines cannot attach a directory catalog");
+        try (JdbcCatalog other = openAsOtherEngine(server == null ? "lake" : "backend", root.resolve("catalog.db"))) {
+            change.accept(other);
+        }
+    }
+
+    JdbcCatalog openAsOtherEngine(String name, Path database) {
+        JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, false);
+        other.initialize(name, Map.of("uri", "jdbc:sqlite:" + database, "warehouse", warehouse.toString()));
+        return other;
+    }
+
+    TableMetadata getMetadata(String table) {
+        return IcebergSnapshot.find(first.getTable(table)).orElseThrow().getMetadata();
+    }
+
+    Write prepareView(String name, String sql, SaveMode mode) {
+        return Write.of(first.catalog()
+                .beginCreateView(
+                        createKey(), "s", name, new View(sql, COLUMNS, null, null, null, null, Map.of()), mode));
+    }
+
+    Write prepareFullExpiry(String table) {
+        return Write.of(second.catalog().beginExpireSnapshots(createKey(), "s", table, Long.MAX_VALUE, 1));
+    }
+
+    Throwable dropSchemaDuringACreation() {
+        Write drop = Write.of(first.catalog().beginDropSchema(createKey(), "s", List.of("t")));
+        CommitResult result = first.commit(
+                drop,
+                pauseOnce(
+                        () -> second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)))));
+        first.catalog().cleanUp(drop.handle(), List.of(), false);
+        return ((CommitResult.Rejected) result).cause();
+    }
+
+    /** Rows alternate between two regions, and each day has two rows. */
+    static List<List<Value>> createRows(int startId, int endId) {
+        return IntStream.range(startId, endId)
+                .mapToObj(id -> List.<Value>of(
+                        Value.of(id), Value.of("r" + id % 2), Value.of(START_MICROS + id * MICROS_PER_DAY / 2)))
+                .toList();
+    }
+
+    void assertRows(String table, int startId, int endId) {
+        assertThat(second.readRows(table)).containsExactlyInAnyOrderElementsOf(createRows(startId, endId));
+    }
+
+    static void assertRejected(ThrowableAssert.ThrowingCallable statement, ErrorCode expected) {
+        assertThatThrownBy(statement)
+                .isInstanceOfSatisfying(
+                        BobbinException.class,
+                        e -> assertThat(e.getFailure().name())
+                                .as(e.getMessage())
+                                .isEqualTo(expected.name()));
+    }
+
+    /** Returns a fence that always passes, so that only the swap's own condition protects the catalog. */
+    static CommitFence pauseOnce(Runnable concurrentAction) {
+        AtomicBoolean paused = new AtomicBoolean();
+        return () -> {
+            if (!paused.getAndSet(true)) {
+                concurrentAction.run();
+            }
+        };
+    }
+}

@@ -1,0 +1,153 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.spi.View;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.TableAlteration;
+import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.testkit.Scans;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.eclipse.jetty.http.HttpStatus;
+import org.junit.jupiter.api.Test;
+
+/** The known issues of tables in REST catalogs. */
+class RestKnownIssuesTest extends CatalogFixture {
+    RestKnownIssuesTest() {
+        super("iceberg-rest");
+    }
+
+    @Test
+    @ExpectedFailure("drop-schema-cascade-not-atomic")
+    void dropOfASchemaKeepsItsTablesAfterACreationDuringItsCommit() {
+        var _ = dropSchemaDuringACreation();
+
+        assertThat(first.catalog().listTables("s")).contains("t");
+    }
+
+    @Test
+    @ExpectedFailure("rest-views-and-schemas")
+    void aDelayedReplacementDoesNotOverwriteALaterView() throws Exception {
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+        Write replacement = prepareView("v", "SELECT 2", SaveMode.REPLACE);
+        var _ = catchThrowable(() -> first.commit(replacement, server::holdNextChange));
+        second.execute(prepareView("v", "SELECT 3", SaveMode.REPLACE));
+
+        server.deliverHeldChange();
+
+        assertThat(second.catalog().findView("s", "v").map(View::sql)).contains("SELECT 3");
+    }
+
+    /** The restored file gives the state in which the drop has deleted the new metadata file, but not yet its predecessor. */
+    @Test
+    @ExpectedFailure("rest-repeated-commit-after-drop")
+    void anAppliedAlterationOfATableWithoutSnapshotsIsNotRejectedDuringItsPurge() throws IOException {
+        Schema schema = getMetadata("t").schema();
+        useCatalogAsOtherEngine(other -> other.createTable(TableIdentifier.of("s", "u"), schema));
+        Path baseFile = Path.of(getMetadata("u").metadataFileLocation());
+        byte[] baseContent = Files.readAllBytes(baseFile);
+        Write comment = prepareComment("u", "first");
+        server.repeatNextChange(() -> {
+            second.execute(prepareComment("u", "second"));
+            second.execute(second.prepareDrop("u"));
+            try {
+                Files.createDirectories(baseFile.getParent());
+                Files.write(baseFile, baseContent);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        assertThat(String.valueOf(catchThrowable(() -> first.execute(comment))))
+                .doesNotContain("was dropped or renamed");
+    }
+
+    /** While the table has its temporary name, another engine takes both the old and the new name. */
+    @Test
+    @ExpectedFailure("rest-failed-rename-strands-table")
+    void aFailedRenameLeavesNoTemporaryName() {
+        Write rename = first.prepareRename("t", "u");
+        Schema schema = getMetadata("t").schema();
+        var _ = catchThrowable(() -> first.commit(rename, () -> {
+            if (!second.catalog().listTables("s").contains("t")) {
+                useCatalogAsOtherEngine(other ->
+                        List.of("u", "t").forEach(name -> other.createTable(TableIdentifier.of("s", name), schema)));
+            }
+        }));
+        first.catalog().cleanUp(rename.handle(), List.of(), false);
+
+        assertThat(first.catalog().listTables("s")).containsExactly("t", "u");
+    }
+
+    @Test
+    @ExpectedFailure("rest-failed-rename-strands-table")
+    void restoresTheNameOfATableThatTheSecondReleaseHasLeft() {
+        useCatalogAsOtherEngine(other -> other.renameTable(
+                TableIdentifier.of("s", "t"),
+                TableIdentifier.of("s", "bobbin_moving_" + Lakehouse.createKey() + "_1f")));
+
+        assertThat(first.catalog().findTable(Scans.SESSION, "s", "t")).isPresent();
+    }
+
+    /** A column listing skips a table only if its failure is not retryable. */
+    @Test
+    @ExpectedFailure("rest-damaged-table-fails-listing")
+    void aDamagedTableIsNotAnOutageIfTheServerHidesTheCause() {
+        server.interceptReads(path -> path.endsWith("/tables/t") ? HttpStatus.INTERNAL_SERVER_ERROR_500 : 0);
+
+        assertThat(Failure.from(catchThrowable(() -> second.getTable("t"))).retryable())
+                .isFalse();
+    }
+
+    /** The server withholds its verdict on {@code t}, as does one that tries to parse the file for minutes. */
+    @Test
+    @ExpectedFailure("rest-damaged-table-fails-listing")
+    void aDeletionDoesNotWaitForTheVerdictOnAnotherTable() {
+        first.execute(first.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        CompletableFuture<Integer> status = new CompletableFuture<>();
+        server.interceptReads(path -> path.endsWith("/tables/t")
+                ? status.completeOnTimeout(0, 3, TimeUnit.SECONDS).join()
+                : 0);
+
+        first.execute(first.prepareDrop("u"));
+
+        assertThat(status).isNotDone();
+    }
+
+    @Test
+    @ExpectedFailure("rest-commit-markers-stay")
+    void cleanUpDeletesTheCommitMarkers() throws IOException {
+        assertThat(Lakehouse.listFiles(warehouse, ".commit")).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("partition-field-name-collision")
+    void renamesAColumnToTheNameOfAPartitionField() {
+        Write rename = Write.of(first.catalog()
+                .beginAlterTable(
+                        Lakehouse.createKey(),
+                        "s",
+                        "t",
+                        new TableAlteration.RenameColumn(List.of("id"), "at_day", false)));
+
+        assertThat(first.commit(rename, Lakehouse.LEADER)).isInstanceOf(CommitResult.Committed.class);
+    }
+
+    private Write prepareComment(String table, String comment) {
+        return Write.of(second.catalog()
+                .beginAlterTable(Lakehouse.createKey(), "s", table, new TableAlteration.SetComment(null, comment)));
+    }
+}

@@ -1,2 +1,0 @@
-/** A catalog whose tables are batches in memory. */
-package dev.bobbin.connectors.memory;

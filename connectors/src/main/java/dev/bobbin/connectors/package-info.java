@@ -1,2 +1,0 @@
-/** What every catalog offers: tables, views, statistics and scans. */
-package dev.bobbin.connectors;

@@ -1,2 +1,0 @@
-/** Decodes the values and levels of one Parquet page. */
-package dev.bobbin.connectors.parquet.encoding;

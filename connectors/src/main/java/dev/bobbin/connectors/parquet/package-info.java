@@ -1,2 +1,0 @@
-/** Reads Parquet footers, and row groups as batches of columns. */
-package dev.bobbin.connectors.parquet;

@@ -1,2 +1,0 @@
-/** The bytes of Parquet pages: buffers, decompression, and the errors of invalid input. */
-package dev.bobbin.connectors.parquet.page;

@@ -1,2 +1,0 @@
-/** Maps Parquet types to SQL types, and converts stored values to them. */
-package dev.bobbin.connectors.parquet.type;

@@ -1,2 +1,0 @@
-/** Writes Parquet files from batches. */
-package dev.bobbin.connectors.parquet.write;

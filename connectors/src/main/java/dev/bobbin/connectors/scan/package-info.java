@@ -1,2 +1,0 @@
-/** What the scans of all catalogs share: filters, pruning and read-ahead. */
-package dev.bobbin.connectors.scan;

@@ -1,2 +1,0 @@
-/** Estimates the statistics of columns from samples and file metadata. */
-package dev.bobbin.connectors.statistics;

@@ -1,2 +1,0 @@
-/** Reads, writes and lists files, on the local file system and on S3. */
-package dev.bobbin.connectors.storage;

@@ -1,2 +1,0 @@
-/** Parses CSV and JSON Lines files, and infers the types of their columns. */
-package dev.bobbin.connectors.text;

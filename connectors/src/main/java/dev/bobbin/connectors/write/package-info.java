@@ -1,2 +1,0 @@
-/** The interface through which statements change a catalog. */
-package dev.bobbin.connectors.write;

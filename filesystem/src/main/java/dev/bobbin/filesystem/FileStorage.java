@@ -1,0 +1,69 @@
+package dev.bobbin.filesystem;
+
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.spi.ConnectorErrorCode;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** A file system or an object store.  */
+public interface FileStorage {
+    /** Returns the names of the directories in {@code directory}, in order; none if it does not exist. */
+    List<String> listDirectories(String directory);
+
+    /**
+     * Returns the files at any depth below {@code directory}, ordered by location; none if it does not exist.
+     *
+     * @param includesName tests the name of each file and of each directory above it
+     */
+    List<FileEntry> listFiles(String directory, Predicate<String> includesName);
+
+    /** Also omits the files, but not the directories, whose name matches {@code ignoresFileName}. Their changes never fail the listing. */
+    default List<FileEntry> listFiles(
+            String directory, Predicate<String> includesName, Predicate<String> ignoresFileName) {
+        return listFiles(directory, includesName).stream()
+                .filter(file -> !ignoresFileName.test(
+                        file.location().substring(file.location().lastIndexOf('/') + 1)))
+                .toList();
+    }
+
+    /** Returns the files that are not {@linkplain #isHidden hidden}. */
+    default List<FileEntry> listFiles(String directory) {
+        return listFiles(directory, name -> !isHidden(name));
+    }
+
+    /** Returns the modification time of each file at any depth below {@code directory}. It includes hidden files and follows no link below {@code directory}. */
+    Map<String, Instant> listAllFiles(String directory);
+
+    /** Returns the current version of a file that must exist. */
+    FileEntry describeFile(String location);
+
+    InputFile openFile(FileEntry file);
+
+    /** Starts a file whose name no other writer uses. */
+    OutputFile createFile(String location);
+
+    /** Removes those of the files that exist. */
+    void deleteFiles(List<String> locations);
+
+    /**
+     * Removes the files in {@code directory}, unfinished ones included, except those in {@code keptLocations}. A directory
+     * that keeps no file is removed too. It may be missing.
+     */
+    void cleanDirectory(String directory, Set<String> keptLocations);
+
+    /** Removes the directories without files in {@code directory}, itself included. An object store has none. */
+    default void deleteEmptyDirectories(String directory) {}
+
+    static BobbinException createError(String action, String location, Exception cause) {
+        return new BobbinException(
+                ConnectorErrorCode.STORAGE_ERROR, "Failed to %s %s: %s".formatted(action, location, cause), cause);
+    }
+
+    /** Returns whether {@code name} is that of a marker file or of a writer's temporary directory. */
+    static boolean isHidden(String name) {
+        return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
+    }
+}

@@ -1,0 +1,25 @@
+package dev.bobbin.filesystem;
+
+import dev.bobbin.core.error.BobbinException;
+import java.util.List;
+
+/** An open file that one thread reads. Every failure is a {@link BobbinException} that names the file. */
+public interface InputFile extends AutoCloseable {
+    record Range(long offset, long length) {
+        public long getEnd() {
+            return offset + length;
+        }
+    }
+
+    FileEntry getEntry();
+
+    /** Reads exactly {@code length} bytes. */
+    void read(long position, byte[] buffer, int offset, int length);
+
+    /** Announces the ranges that will be read, each from its start to its end. */
+    default void prefetch(List<Range> ranges) {}
+
+    /** Fails if the bytes that were read may not be those of the version that {@link #getEntry()} describes. */
+    @Override
+    void close();
+}

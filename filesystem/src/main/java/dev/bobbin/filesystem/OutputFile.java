@@ -1,0 +1,16 @@
+package dev.bobbin.filesystem;
+
+/** A new file that one thread writes from start to end. Every failure is a {@link BobbinException} that names it. */
+public interface OutputFile extends AutoCloseable {
+    void write(byte[] bytes, int offset, int length);
+
+    /** Returns the heap that written bytes still occupy. */
+    long getRetainedBytes();
+
+    /** Completes the file. When this returns, the file and its name survive a power loss. */
+    void finish();
+
+    /** Discards the file unless it was finished. */
+    @Override
+    void close();
+}

@@ -1,0 +1,341 @@
+package dev.bobbin.filesystem;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.io.ByteStreams;
+import dev.bobbin.core.error.BobbinException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.http.HttpStatusCode;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/** S3-compatible storage, with the credentials of the AWS SDK's default chain. */
+public final class S3Storage implements FileStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(S3Storage.class);
+    private static final Pattern LOCATION = Pattern.compile("s3[an]?://([^/]+)(?:/(.*))?", Pattern.DOTALL);
+    private static final int MAX_ATTEMPT_COUNT = 10;
+    private static final int MAX_CONNECTION_COUNT = 512;
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_KEYS_PER_DELETE = 1000;
+    private static final int FORBIDDEN = 403;
+    private static final int NOT_IMPLEMENTED = 501;
+    private static final int NOT_FOUND = 404;
+    private static final int PRECONDITION_FAILED = 412;
+    private static final int RANGE_NOT_SATISFIABLE = 416;
+
+    /** @param endpoint null for AWS; another endpoint is addressed with the bucket in the path */
+    public record Settings(String region, @Nullable URI endpoint, Duration outageTimeout) {}
+
+    record ObjectName(String bucket, String key) {
+        static ObjectName parse(String location) {
+            Matcher matcher = LOCATION.matcher(location);
+            checkArgument(matcher.matches(), "Not an S3 location: %s", location);
+            return new ObjectName(matcher.group(1), Objects.requireNonNullElse(matcher.group(2), ""));
+        }
+    }
+
+    private final Supplier<S3Client> client;
+
+    public S3Storage(Settings settings) {
+        client = Suppliers.memoize(
+                () -> new CredentialRetryingClient(createClient(settings), new OutageRetry(settings.outageTimeout())));
+    }
+
+    public static boolean isS3Location(String location) {
+        return LOCATION.matcher(location).matches();
+    }
+
+    private static S3Client createClient(Settings settings) {
+        S3ClientBuilder builder = S3Client.builder()
+                .region(Region.of(settings.region()))
+                // Many compatible servers reject trailing checksums. Every page that Bobbin writes has its own CRC.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTION_COUNT))
+                .overrideConfiguration(overrides -> overrides
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .addExecutionInterceptor(new ResultBodyCheck())
+                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                // The XML parser hides the IOException of a response that was cut off.
+                                .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
+                                .circuitBreakerEnabled(false)
+                                .build()));
+        URI endpoint = settings.endpoint();
+        if (endpoint != null) {
+            // Many compatible servers refuse a batch deletion without Content-MD5, which the SDK has replaced by a CRC.
+            builder.endpointOverride(endpoint).forcePathStyle(true).addPlugin(LegacyMd5Plugin.create());
+        }
+        return builder.build();
+    }
+
+    @Override
+    public List<String> listDirectories(String directory) {
+        ObjectName parent = ObjectName.parse(directory + "/");
+        try {
+            return listPages(parent, "/")
+                    .flatMap(page -> page.commonPrefixes().stream())
+                    .map(common -> common.prefix()
+                            .substring(parent.key().length(), common.prefix().length() - 1))
+                    .filter(name -> !name.isEmpty())
+                    .sorted()
+                    .toList();
+        } catch (SdkException e) {
+            throw FileStorage.createError("list", directory, e);
+        }
+    }
+
+    @Override
+    public List<FileEntry> listFiles(String directory, Predicate<String> includesName) {
+        ObjectName parent = ObjectName.parse(directory + "/");
+        List<FileEntry> files = new ArrayList<>();
+        try {
+            listPages(parent, null).flatMap(page -> page.contents().stream()).forEach(object -> {
+                String path = object.key().substring(parent.key().length());
+
+                if (!object.key().endsWith("/")
+                        && Splitter.on('/').splitToStream(path).allMatch(includesName)) {
+                    files.add(new FileEntry(directory + "/" + path, object.size(), object.eTag()));
+                }
+            });
+        } catch (SdkException e) {
+            throw FileStorage.createError("list", directory, e);
+        }
+        files.sort(Comparator.comparing(FileEntry::location));
+        return files;
+    }
+
+    /** The SDK ends a listing at any page without a continuation token, and parses an empty or foreign document as an empty page. */
+    private Stream<ListObjectsV2Response> listPages(ObjectName parent, @Nullable String delimiter) {
+        return client
+                .get()
+                .listObjectsV2Paginator(request ->
+                        request.bucket(parent.bucket()).prefix(parent.key()).delimiter(delimiter))
+                .stream()
+                .map(S3Storage::checkPage);
+    }
+
+    private static ListObjectsV2Response checkPage(ListObjectsV2Response page) {
+        if (page.isTruncated() == null && page.name() == null) {
+            throw SdkException.create("The response to ListObjectsV2 has neither IsTruncated nor Name", null);
+        }
+        if (Boolean.TRUE.equals(page.isTruncated()) && Strings.isNullOrEmpty(page.nextContinuationToken())) {
+            throw SdkException.create(
+                    "The response to ListObjectsV2 is truncated but has no NextContinuationToken", null);
+        }
+        return page;
+    }
+
+    @Override
+    public FileEntry describeFile(String location) {
+        ObjectName name = ObjectName.parse(location);
+        try {
+            HeadObjectResponse head = client.get()
+                    .headObject(request -> request.bucket(name.bucket()).key(name.key()));
+            return new FileEntry(location, head.contentLength(), head.eTag());
+        } catch (SdkException e) {
+            throw createReadError(new FileEntry(location, 0, ""), e);
+        }
+    }
+
+    @Override
+    public InputFile openFile(FileEntry file) {
+        return new PrefetchingFile(file, range -> fetchRange(file, range));
+    }
+
+    @Override
+    public OutputFile createFile(String location) {
+        return new S3OutputFile(client.get(), location);
+    }
+
+    @Override
+    public void deleteFiles(List<String> locations) {
+        List<BobbinException> refusals = new ArrayList<>();
+        locations.stream()
+                .map(ObjectName::parse)
+                .collect(Collectors.groupingBy(ObjectName::bucket))
+                .forEach((bucket, names) -> Lists.partition(names, MAX_KEYS_PER_DELETE)
+                        .forEach(group -> deleteObjects(bucket, group).ifPresent(refusals::add)));
+        if (!refusals.isEmpty()) {
+            throw refusals.getFirst();
+        }
+    }
+
+    /** Returns the error of the first key that the server has refused. It throws if the whole request fails. */
+    private Optional<BobbinException> deleteObjects(String bucket, List<ObjectName> names) {
+        List<ObjectIdentifier> objects = names.stream()
+                .map(name -> ObjectIdentifier.builder().key(name.key()).build())
+                .toList();
+        try {
+            DeleteObjectsResponse response = client.get()
+                    .deleteObjects(request -> request.bucket(bucket)
+                            .delete(delete -> delete.objects(objects).quiet(true)));
+            return response.errors().stream()
+                    .findFirst()
+                    .map(error -> S3Exception.builder()
+                            .message(error.toString())
+                            .statusCode(
+                                    "AccessDenied".equals(error.code()) ? HttpStatusCode.FORBIDDEN : HttpStatusCode.OK)
+                            .build())
+                    .map(error -> FileStorage.createError("remove objects from", "s3://" + bucket, error));
+        } catch (SdkException e) {
+            throw FileStorage.createError("remove objects from", "s3://" + bucket, e);
+        }
+    }
+
+    @Override
+    public void cleanDirectory(String directory, Set<String> keptLocations) {
+        try {
+            abortUploads(directory);
+        } finally {
+            deleteFiles(listAllFiles(directory).keySet().stream()
+                    .filter(location -> !keptLocations.contains(location))
+                    .toList());
+        }
+    }
+
+    @Override
+    public Map<String, Instant> listAllFiles(String directory) {
+        ObjectName parent = ObjectName.parse(directory + "/");
+        Map<String, Instant> files = new TreeMap<>();
+        try {
+            listPages(parent, null)
+                    .flatMap(page -> page.contents().stream())
+                    .forEach(object -> files.put(
+                            directory + "/"
+                                    + object.key().substring(parent.key().length()),
+                            object.lastModified()));
+        } catch (SdkException e) {
+            throw FileStorage.createError("list", directory, e);
+        }
+        return files;
+    }
+
+    private void abortUploads(String directory) {
+        ObjectName parent = ObjectName.parse(directory + "/");
+        try {
+            for (MultipartUpload upload : client.get()
+                    .listMultipartUploadsPaginator(
+                            request -> request.bucket(parent.bucket()).prefix(parent.key()))
+                    .uploads()) {
+                abortUpload(parent.bucket(), upload);
+            }
+        } catch (SdkException e) {
+            if (!(e instanceof S3Exception response
+                    && (response.statusCode() == FORBIDDEN || response.statusCode() == NOT_IMPLEMENTED))) {
+                throw FileStorage.createError("abort the uploads in", directory, e);
+            }
+            LOG.warn(
+                    "Incomplete uploads in {} are left to the bucket's lifecycle rules: {}", directory, e.getMessage());
+        }
+    }
+
+    private void abortUpload(String bucket, MultipartUpload upload) {
+        try {
+            client.get()
+                    .abortMultipartUpload(
+                            request -> request.bucket(bucket).key(upload.key()).uploadId(upload.uploadId()));
+        } catch (NoSuchUploadException _) {
+            // Its writer has completed or aborted it since the listing.
+        }
+    }
+
+    private byte[] fetchRange(FileEntry file, InputFile.Range range) {
+        ObjectName name = ObjectName.parse(file.location());
+        GetObjectRequest.Builder request = GetObjectRequest.builder()
+                .bucket(name.bucket())
+                .key(name.key())
+                .range("bytes=%d-%d".formatted(range.offset(), range.getEnd() - 1));
+        if (!file.version().isEmpty()) {
+            request.ifMatch(file.version());
+        }
+        try {
+            return client.get()
+                    .getObject(request.build(), (response, body) -> {
+                        // Not every compatible server honors If-Match.
+                        if (!hasRange(response, range)
+                                || reportsOtherSize(response.contentRange(), file)
+                                || !(file.version().isEmpty() || file.version().equals(response.eTag()))) {
+                            body.abort();
+                            return Optional.<byte[]>empty();
+                        }
+                        return Optional.of(readBody(body, Math.toIntExact(range.length())));
+                    })
+                    .orElseThrow(file::createChangedError);
+        } catch (SdkException e) {
+            throw createReadError(file, e);
+        }
+    }
+
+    /** A chunked response has no length. */
+    private static boolean hasRange(GetObjectResponse response, InputFile.Range range) {
+        return response.contentLength() == null
+                ? Strings.nullToEmpty(response.contentRange())
+                        .startsWith("bytes %d-%d/".formatted(range.offset(), range.getEnd() - 1))
+                : response.contentLength() == range.length();
+    }
+
+    /** The size is all that identifies a file without a version. */
+    private static boolean reportsOtherSize(@Nullable String contentRange, FileEntry file) {
+        return contentRange != null && !contentRange.endsWith("/*") && !contentRange.endsWith("/" + file.sizeBytes());
+    }
+
+    private static byte[] readBody(InputStream body, int length) {
+        byte[] bytes = new byte[length];
+        try {
+            ByteStreams.readFully(body, bytes);
+        } catch (IOException e) {
+            throw RetryableException.create("The response body is incomplete", e);
+        }
+        return bytes;
+    }
+
+    private static BobbinException createReadError(FileEntry file, SdkException failure) {
+        return switch (failure instanceof S3Exception response ? response.statusCode() : 0) {
+            case NOT_FOUND -> file.createMissingError(failure);
+            case PRECONDITION_FAILED, RANGE_NOT_SATISFIABLE -> file.createChangedError();
+            default -> FileStorage.createError("read", file.location(), failure);
+        };
+    }
+}

@@ -1,0 +1,59 @@
+package dev.bobbin.filesystem;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import dev.bobbin.core.config.ConfigKey;
+import dev.bobbin.spi.registry.CatalogConfig;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** The keys of a catalog whose tables are files. */
+public final class StorageConfig {
+    public static final ConfigKey<String> LOCATION = ConfigKey.ofString(
+            "catalog.<name>.location",
+            null,
+            "Root of a files catalog, or of the new tables of an Iceberg catalog: a directory that every node has, or s3://bucket/prefix.");
+    public static final ConfigKey<String> S3_REGION =
+            ConfigKey.ofString("catalog.<name>.s3.region", "us-east-1", "Region of the catalog's buckets.");
+    public static final ConfigKey<URI> S3_ENDPOINT = new ConfigKey<>(
+            "catalog.<name>.s3.endpoint",
+            null,
+            "URL of an S3-compatible server, instead of AWS.",
+            StorageConfig::parseEndpoint);
+    public static final ConfigKey<Duration> OUTAGE_TIMEOUT = ConfigKey.ofDuration(
+            "catalog.<name>.outage-timeout",
+            "30s",
+            "How long a request is repeated while an Iceberg catalog is unavailable or refuses it, or S3 reports expired credentials.");
+
+    public static final List<ConfigKey<?>> KEYS = List.of(LOCATION, S3_REGION, S3_ENDPOINT, OUTAGE_TIMEOUT);
+
+    private StorageConfig() {}
+
+    public static FileStorage createStorage(CatalogConfig config) {
+        return new RoutingStorage(new S3Storage(new S3Storage.Settings(
+                config.getValue(S3_REGION),
+                config.findValue(S3_ENDPOINT).orElse(null),
+                config.getValue(OUTAGE_TIMEOUT))));
+    }
+
+    public static String getRoot(CatalogConfig config) {
+        String location = config.getValue(LOCATION);
+        if (S3Storage.isS3Location(location)) {
+            return CharMatcher.is('/').trimTrailingFrom(location);
+        }
+        Path root = Path.of(location).toAbsolutePath().normalize();
+        if (!Files.isDirectory(root)) {
+            throw config.createError(LOCATION, "an existing directory or s3://bucket/prefix, not " + location);
+        }
+        return root.toString();
+    }
+
+    private static URI parseEndpoint(String value) {
+        checkArgument(value.startsWith("http://") || value.startsWith("https://"), "expected an HTTP or HTTPS URL");
+        return URI.create(value);
+    }
+}

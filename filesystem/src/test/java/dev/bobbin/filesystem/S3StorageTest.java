@@ -1,0 +1,258 @@
+package dev.bobbin.filesystem;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.bobbin.core.error.BobbinException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class S3StorageTest {
+    /** With these, the SDK's default chain ends at its first provider and never asks a metadata service. */
+    @BeforeAll
+    static void setCredentials() {
+        System.setProperty("aws.disableEc2Metadata", "true");
+        System.setProperty("aws.accessKeyId", "test");
+        System.setProperty("aws.secretAccessKey", "test-secret");
+    }
+
+    @Test
+    void listingContinuesAfterAnEmptyPage() throws IOException {
+        assertThat(
+                        listPages(
+                                "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>1</NextContinuationToken></ListBucketResult>",
+                                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>t/a</Key></Contents></ListBucketResult>"))
+                .containsExactly("s3://lake/t/a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<ListBucketResult><IsTruncated>true</IsTruncated><Contents><Key>t/a</Key></Contents></ListBucketResult>",
+                "<Error><Code>AccessDenied</Code></Error>",
+                "<html/>",
+                ""
+            })
+    void refusesAnIncompleteListingWithStatus200(String page) {
+        assertThatThrownBy(() -> listPages(page))
+                .isInstanceOf(BobbinException.class)
+                .hasMessageContaining("s3://lake/t");
+    }
+
+    @Test
+    void aRefusedKeyDoesNotStopTheLaterDeletions() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        String refusal = "<DeleteResult><Error><Key>0</Key><Code>AccessDenied</Code></Error></DeleteResult>";
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    var _ = exchange.getRequestBody().readAllBytes();
+                    respond(exchange, 200, requestCount.incrementAndGet() == 1 ? refusal : "<DeleteResult/>");
+                });
+        server.start();
+        List<String> locations =
+                IntStream.range(0, 1001).mapToObj(index -> "s3://lake/" + index).toList();
+        try {
+            assertThatThrownBy(() -> connect(server, Duration.ZERO).deleteFiles(locations))
+                    .isInstanceOfSatisfying(
+                            BobbinException.class,
+                            e -> assertThat(StorageErrors.isAccessDenied(e)).isTrue());
+            assertThat(requestCount).hasValue(2);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private static Set<String> listPages(String... pages) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer server = HttpServer.create(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                0,
+                "/",
+                exchange -> respond(exchange, 200, pages[requestCount.getAndIncrement() % pages.length]));
+        server.start();
+        try {
+            return connect(server, Duration.ZERO).listAllFiles("s3://lake/t").keySet();
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void retriesAThrottledRequestAndATruncatedResponse() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer throttling =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    int number = requestCount.incrementAndGet();
+                    byte[] body = (number == 1 ? "<Error><Code>SlowDown</Code></Error>" : "xy").getBytes(UTF_8);
+                    exchange.sendResponseHeaders(number == 1 ? 503 : 206, body.length);
+                    exchange.getResponseBody().write(body, 0, number == 2 ? 1 : body.length);
+                    exchange.getResponseBody().flush();
+                    // Closing an incomplete body throws, and the server then closes the connection.
+                    exchange.getResponseBody().close();
+                });
+        throttling.start();
+        S3Storage storage = connect(throttling, Duration.ZERO);
+        try (FileStream stream = new FileStream(storage.openFile(new FileEntry("s3://lake/key", 2, "")))) {
+            assertThat(stream).hasContent("xy");
+            assertThat(requestCount).hasValue(3);
+        } finally {
+            throttling.stop(0);
+        }
+    }
+
+    @Test
+    void waitsForExpiredCredentialsAndDeletesWithoutTheRightToListUploads() throws IOException {
+        Multiset<String> requests = ConcurrentHashMultiset.create();
+        AtomicReference<String> deletion = new AtomicReference<>();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI();
+                    String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+                    if (requests.add(request, 1) < 2) {
+                        respond(exchange, 400, "<Error><Code>ExpiredToken</Code></Error>");
+                    } else if (request.contains("uploads")) {
+                        respond(exchange, 403, "<Error><Code>AccessDenied</Code></Error>");
+                    } else if (request.contains("list-type")) {
+                        respond(
+                                exchange,
+                                200,
+                                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>t/data</Key></Contents><Contents><Key>t/_hidden</Key></Contents></ListBucketResult>");
+                    } else if (request.contains("delete")
+                            && !exchange.getRequestHeaders().containsKey("Content-MD5")) {
+                        respond(exchange, 400, "<Error><Code>MissingContentMD5</Code></Error>");
+                    } else if (request.contains("delete")) {
+                        deletion.set(body);
+                        respond(exchange, 200, "<DeleteResult/>");
+                    } else {
+                        respond(exchange, 200, request.startsWith("GET") ? "xy" : "");
+                    }
+                });
+        server.start();
+        S3Storage storage = connect(server, Duration.ofSeconds(30));
+        try (OutputFile output = storage.createFile("s3://lake/t/data");
+                FileStream input = new FileStream(storage.openFile(new FileEntry("s3://lake/t/data", 2, "")))) {
+            output.finish();
+            assertThat(storage.describeFile("s3://lake/t/data").sizeBytes()).isZero();
+            assertThat(input).hasContent("xy");
+            storage.cleanDirectory("s3://lake/t", Set.of());
+            assertThat(deletion.get()).contains("<Key>t/data</Key>", "<Key>t/_hidden</Key>");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** Spark's {@code rewrite_table_path} has left such sizes for manifests, and a prefix of a manifest can parse without an error. */
+    @Test
+    void refusesAnObjectThatIsLongerThanItsRecordedSize() throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.getResponseHeaders().set("Content-Range", "bytes 0-1/3");
+                    respond(exchange, 206, "xy");
+                });
+        server.start();
+        try (FileStream stream =
+                new FileStream(connect(server, Duration.ZERO).openFile(new FileEntry("s3://lake/key", 2, "")))) {
+            assertThatThrownBy(stream::readAllBytes).hasMessageContaining("does not have the 2 bytes");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void repeatsARequestWhoseSuccessfulResponseHasNoResult() throws IOException {
+        Multiset<String> requests = ConcurrentHashMultiset.create();
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    exchange.getRequestBody().readAllBytes();
+                    String request = exchange.getRequestMethod() + " "
+                            + exchange.getRequestURI().getQuery().replaceFirst("[=&].*", "");
+                    String result = switch (request) {
+                        case "POST uploads" ->
+                            "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
+                        case "POST uploadId" ->
+                            "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>";
+                        case "POST delete" -> "<DeleteResult/>";
+                        case "GET uploads" -> "<ListMultipartUploadsResult/>";
+                        default -> "";
+                    };
+                    if (request.equals("GET list-type")) {
+                        respond(exchange, 200, "<ListBucketResult><Name>lake</Name></ListBucketResult>");
+                    } else {
+                        respond(exchange, 200, result.isEmpty() || requests.add(request, 1) == 0 ? "" : result);
+                    }
+                });
+        server.start();
+        S3Storage storage = connect(server, Duration.ZERO);
+        try (OutputFile output = storage.createFile("s3://lake/t/data")) {
+            output.write(new byte[S3OutputFile.PART_BYTES + 1], 0, S3OutputFile.PART_BYTES + 1);
+            output.finish();
+            storage.deleteFiles(List.of("s3://lake/t/data"));
+            storage.cleanDirectory("s3://lake/t", Set.of());
+        } finally {
+            server.stop(0);
+        }
+        assertThat(List.of("POST uploads", "POST uploadId", "POST delete", "GET uploads"))
+                .map(requests::count)
+                .containsOnly(2);
+    }
+
+    @Test
+    void repeatsAListingThatIsCutOff() throws IOException {
+        String page = "<ListBucketResult><Name>lake</Name><Contents><Key>t/a</Key></Contents></ListBucketResult>";
+        assertThat(listPages(page.substring(0, 40), page)).containsExactly("s3://lake/t/a");
+    }
+
+    @Test
+    void readsAChunkedResponse() throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        exchange.getResponseHeaders().set("Content-Range", "bytes 0-1/2");
+                        exchange.sendResponseHeaders(206, 0);
+                        exchange.getResponseBody().write("xy".getBytes(UTF_8));
+                    }
+                });
+        server.start();
+        try (FileStream stream =
+                new FileStream(connect(server, Duration.ZERO).openFile(new FileEntry("s3://lake/key", 2, "")))) {
+            assertThat(stream).hasContent("xy");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private static S3Storage connect(HttpServer server, Duration outageTimeout) {
+        return new S3Storage(new S3Storage.Settings(
+                "us-east-1",
+                URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
+                outageTimeout));
+    }
+
+    private static void respond(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            boolean hasBody = !body.isEmpty() && !exchange.getRequestMethod().equals("HEAD");
+            exchange.getResponseHeaders().set("Content-Length", "0");
+            exchange.sendResponseHeaders(status, hasBody ? body.length() : -1);
+            if (hasBody) {
+                exchange.getResponseBody().write(body.getBytes(UTF_8));
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package dev.bobbin.formats.parquet;
+
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.Vector;
+import dev.bobbin.formats.parquet.encoding.HybridDecoder;
+import dev.bobbin.formats.parquet.encoding.ScratchArrays;
+import dev.bobbin.formats.parquet.page.ParquetErrors;
+import dev.bobbin.spi.scan.ColumnSource;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a top-level primitive column. A page in which no row is selected is neither read nor decompressed. */
+final class FlatColumnReader implements ColumnReader {
+    /** A batch that spans pages may exceed its target size by this factor. */
+    static final int MAX_OVERSHOOT_FACTOR = 4;
+
+    private final PageCursor cursor;
+    private final Type type;
+    private final NullExpander expander;
+    private final ScratchArrays scratch = new ScratchArrays();
+    private final ScratchArrays crossingScratch = new ScratchArrays();
+    private PageCursor.@Nullable Page page;
+    private int pageRowCount;
+    private int pagePosition;
+    /** The rows of the page that its decoders have consumed; they catch up with {@link #pagePosition} on a read. */
+    private int decodedRowCount;
+
+    FlatColumnReader(PageCursor cursor, Type type) {
+        this.cursor = cursor;
+        this.type = type;
+        expander = new NullExpander(type);
+    }
+
+    @Override
+    public void skip(long rowCount) {
+        for (long remaining = rowCount; remaining > 0; ) {
+            int step = (int) Math.min(remaining, getPageRemainder());
+            pagePosition += step;
+            remaining -= step;
+        }
+    }
+
+    @Override
+    public Vector read(int rowCount, int @Nullable [] rows, int count) {
+        return rowCount <= getPageRemainder()
+                ? readInPage(rowCount, rows, count)
+                : readAcrossPages(rowCount, rows, count);
+    }
+
+    @Override
+    public int getRowLimit(long maxBytes) {
+        int pageRemainder = getPageRemainder();
+        int rowLimit = ColumnSource.getRowLimit(maxBytes, cursor.getValueSizeBytes());
+        // The next pages may have much longer values, which only the size of the chunk bounds.
+        return cursor.getChunkSizeBytes() > MAX_OVERSHOOT_FACTOR * maxBytes
+                ? Math.min(rowLimit, pageRemainder)
+                : rowLimit;
+    }
+
+    private int getPageRemainder() {
+        if (pagePosition == pageRowCount) {
+            pageRowCount = cursor.advancePage();
+            page = null;
+            pagePosition = 0;
+            decodedRowCount = 0;
+        }
+        return pageRowCount - pagePosition;
+    }
+
+    private Vector readAcrossPages(int rowCount, int @Nullable [] rows, int count) {
+        int[] pieceRows = crossingScratch.getInts(count);
+        PieceJoiner joiner = new PieceJoiner(
+                type,
+                crossingScratch.getOtherInts(count),
+                (long) count * cursor.getMaxDictionaryEntryBytes() > ColumnSource.TARGET_COLUMN_BYTES);
+        int outputCount = 0;
+        for (int consumedCount = 0; consumedCount < rowCount; ) {
+            int step = Math.min(rowCount - consumedCount, getPageRemainder());
+            int pieceCount = rows == null ? step : 0;
+            while (rows != null
+                    && outputCount + pieceCount < count
+                    && rows[outputCount + pieceCount] < consumedCount + step) {
+                pieceRows[pieceCount] = rows[outputCount + pieceCount] - consumedCount;
+                pieceCount++;
+            }
+            consumedCount += step;
+            if (pieceCount == 0) {
+                pagePosition += step;
+                continue;
+            }
+            joiner.addPiece(readInPage(step, rows == null ? null : pieceRows, pieceCount));
+            outputCount += pieceCount;
+        }
+        return joiner.build();
+    }
+
+    private Vector readInPage(int rowCount, int @Nullable [] rows, int count) {
+        if (page == null) {
+            page = cursor.openPage();
+        }
+        HybridDecoder levels = page.definitionLevels();
+        if (decodedRowCount < pagePosition) {
+            page.values().skip(skipLevels(levels, pagePosition - decodedRowCount));
+        }
+        pagePosition += rowCount;
+        decodedRowCount = pagePosition;
+        if (levels == null || levels.skipIfRepeated(1, rowCount)) {
+            return expander.keepDictionary(cursor.readValues(page, rowCount, rows, count));
+        }
+        int[] present = scratch.getInts(rowCount);
+        int valueCount = readLevels(levels, present, rowCount);
+        if (valueCount == rowCount) {
+            return expander.keepDictionary(cursor.readValues(page, rowCount, rows, count));
+        }
+        if (rows == null) {
+            return expander.expand(cursor.readValues(page, valueCount, null, valueCount), present, count);
+        }
+        int[] valueIndexes = scratch.getOtherInts(rowCount);
+        int selectedValueCount = selectValues(present, rows, count, valueIndexes);
+        return expander.expand(cursor.readValues(page, valueCount, valueIndexes, selectedValueCount), present, count);
+    }
+
+    /** Narrows {@code present} to the selected rows, finds the value index of each that has one, and returns their count. */
+    private static int selectValues(int[] present, int[] rows, int count, int[] valueIndexes) {
+        int end = count == 0 ? 0 : rows[count - 1] + 1;
+        for (int row = 0, valueCount = 0; row < end; row++) {
+            valueIndexes[row] = valueCount;
+            valueCount += present[row];
+        }
+        int selectedValueCount = 0;
+        for (int i = 0; i < count; i++) {
+            int flag = present[rows[i]];
+            present[i] = flag;
+            valueIndexes[selectedValueCount] = valueIndexes[rows[i]];
+            selectedValueCount += flag;
+        }
+        return selectedValueCount;
+    }
+
+    /** Consumes the levels of {@code rowCount} rows and returns how many of them have a value. */
+    private int skipLevels(@Nullable HybridDecoder levels, int rowCount) {
+        if (levels == null || levels.skipIfRepeated(1, rowCount)) {
+            return rowCount;
+        }
+        int valueCount = 0;
+        for (int consumedCount = 0; consumedCount < rowCount; consumedCount += Batch.TARGET_ROW_COUNT) {
+            int step = Math.min(Batch.TARGET_ROW_COUNT, rowCount - consumedCount);
+            valueCount += readLevels(levels, scratch.getInts(step), step);
+        }
+        return valueCount;
+    }
+
+    private static int readLevels(HybridDecoder levels, int[] present, int rowCount) {
+        levels.read(present, 0, rowCount);
+        int valueCount = 0;
+        int allBits = 0;
+        for (int i = 0; i < rowCount; i++) {
+            valueCount += present[i];
+            allBits |= present[i];
+        }
+        ParquetErrors.checkFormat(allBits <= 1, "a definition level exceeds its maximum");
+        return valueCount;
+    }
+
+    @Override
+    public void close() {
+        cursor.close();
+    }
+}

@@ -1,0 +1,51 @@
+package dev.bobbin.formats.parquet;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.primitives.Ints;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.InputFile;
+import dev.bobbin.filesystem.LocalFileVersions;
+
+/** The footers that this process has read, by file version. */
+public final class FooterCache {
+    private static final int BYTES_PER_CHUNK = 128;
+    private static final int BYTES_PER_FILE = 512;
+    private static final int HEAP_DIVISOR = 32;
+
+    private record Key(FileEntry file, long importId) {}
+
+    private final Cache<Key, ParquetFooter> footers = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR)
+            .weigher((Key _, ParquetFooter footer) -> estimateSizeBytes(footer))
+            .executor(Runnable::run)
+            .build();
+
+    /** Returns the footer, and opens the file only if it is not cached. */
+    public ParquetFooter getFooter(FileStorage storage, FileEntry entry) {
+        return getFooter(storage, entry, 0);
+    }
+
+    /** @param importId for an {@code entry} without a version, tells apart the files that have had its location and size */
+    public ParquetFooter getFooter(FileStorage storage, FileEntry entry, long importId) {
+        Key key = new Key(LocalFileVersions.removeScanStart(entry), importId);
+        ParquetFooter cached = footers.getIfPresent(key);
+        if (cached != null) {
+            return cached;
+        }
+        try (InputFile file = storage.openFile(entry)) {
+            // Reading outside the cache's lock lets the footers of a large table load in parallel.
+            ParquetFooter footer = ParquetFooter.read(file);
+            footers.put(key, footer);
+            return footer;
+        }
+    }
+
+    private static int estimateSizeBytes(ParquetFooter footer) {
+        long chunkCount = footer.rowGroups().stream()
+                .mapToLong(group -> group.chunks().size())
+                .sum();
+        return Ints.saturatedCast(BYTES_PER_FILE + BYTES_PER_CHUNK * chunkCount);
+    }
+}

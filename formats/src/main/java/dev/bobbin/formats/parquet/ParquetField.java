@@ -1,0 +1,110 @@
+package dev.bobbin.formats.parquet;
+
+import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.formats.parquet.type.PrimitiveTypes;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.SchemaElement;
+
+/** A column of a file or a part of one, with the legacy forms of lists and maps resolved. */
+public sealed interface ParquetField {
+    int NO_ID = -1;
+
+    /**
+     * @param name in lower case
+     * @param id the field ID that table formats assign, or {@link #NO_ID}
+     * @param definitionLevel the lowest definition level at which the field is not null
+     */
+    record Header(String name, int id, int definitionLevel) {
+        public Header withName(String newName) {
+            return new Header(newName, id, definitionLevel);
+        }
+    }
+
+    /**
+     * The levels of a repeated group.
+     *
+     * @param definitionLevel the lowest definition level at which an entry exists
+     */
+    record Repetition(int definitionLevel, int repetitionLevel) {}
+
+    Header header();
+
+    /** Returns the type that the field has when no table imposes one. */
+    Type getType();
+
+    default ParquetField withHeader(Header header) {
+        return switch (this) {
+            case Primitive field -> new Primitive(header, field.element(), field.leafIndex(), field.repetitionLevel());
+            case Struct field -> new Struct(header, field.fields());
+            case Ambiguous _ -> new Ambiguous(header);
+            case ListField field -> new ListField(header, field.repetition(), field.element());
+            case MapField field -> new MapField(header, field.repetition(), field.key(), field.value());
+        };
+    }
+
+    /** Returns the indexes of the chunks that hold the field. */
+    default IntStream getLeafIndexes() {
+        return switch (this) {
+            case Primitive field -> IntStream.of(field.leafIndex());
+            case Ambiguous _ -> IntStream.empty();
+            case Struct field -> field.fields().stream().flatMapToInt(ParquetField::getLeafIndexes);
+            case ListField field -> field.element().getLeafIndexes();
+            case MapField field ->
+                IntStream.concat(field.key().getLeafIndexes(), field.value().getLeafIndexes());
+        };
+    }
+
+    /** @param leafIndex the index of the field's chunk in each row group */
+    record Primitive(Header header, SchemaElement element, int leafIndex, int repetitionLevel) implements ParquetField {
+        @Override
+        public Type getType() {
+            return PrimitiveTypes.getType(element);
+        }
+    }
+
+    /** A field whose name differs from a sibling's only in letter case. Reading it fails. */
+    record Ambiguous(Header header) implements ParquetField {
+        @Override
+        public Type getType() {
+            return VarcharType.VARCHAR;
+        }
+    }
+
+    record Struct(Header header, List<ParquetField> fields) implements ParquetField {
+        @Override
+        public Type getType() {
+            return new RowType(fields.stream()
+                    .map(field -> new RowType.Field(field.header().name(), field.getType()))
+                    .distinct()
+                    .toList());
+        }
+
+        /** Returns the only field with this lower-case {@code name}. */
+        public Optional<ParquetField> findField(String name) {
+            return fields.stream()
+                    .filter(field -> field.header().name().equals(name))
+                    .findFirst();
+        }
+    }
+
+    record ListField(Header header, Repetition repetition, ParquetField element) implements ParquetField {
+        @Override
+        public Type getType() {
+            return new ArrayType(element.getType());
+        }
+    }
+
+    record MapField(Header header, Repetition repetition, ParquetField key, ParquetField value)
+            implements ParquetField {
+        @Override
+        public Type getType() {
+            return new MapType(key.getType(), value.getType());
+        }
+    }
+}

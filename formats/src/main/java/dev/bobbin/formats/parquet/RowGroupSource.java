@@ -1,0 +1,237 @@
+package dev.bobbin.formats.parquet;
+
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.vector.ConstantVector;
+import dev.bobbin.core.vector.FlatVector;
+import dev.bobbin.core.vector.LongVector;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.Vector;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.InputFile;
+import dev.bobbin.formats.parquet.page.ParquetErrors;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.scan.ColumnSource;
+import dev.bobbin.spi.scan.EmptySource;
+import dev.bobbin.spi.scan.FilteringScan;
+import dev.bobbin.spi.scan.RangePruner;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one row group. A page is not decoded until one of its rows is needed. Page headers bound a batch's bytes. */
+public final class RowGroupSource implements ColumnSource {
+    private final InputFile file;
+    private final ParquetFooter.RowGroup rowGroup;
+    private final List<ColumnBinding> bindings;
+    private final @Nullable ColumnReader[] readers;
+    private final @Nullable FlatVector[] constants;
+    private final long[] readerPositions;
+    private final int[] variableWidthColumns;
+    private final IntPredicate isReadAfterFilters;
+
+    /** The batch of the last {@link #advance}, of which {@link #selectRange} makes a part the current one. */
+    private long fullBatchStart;
+
+    private int fullBatchSize;
+    private long batchStart;
+    private int batchSize;
+
+    /** Takes ownership of {@code file}, and closes it with this source. */
+    public RowGroupSource(InputFile file, ParquetFooter.RowGroup rowGroup, List<ColumnBinding> bindings) {
+        this(file, rowGroup, bindings, _ -> false);
+    }
+
+    private RowGroupSource(
+            InputFile file,
+            ParquetFooter.RowGroup rowGroup,
+            List<ColumnBinding> bindings,
+            IntPredicate isReadAfterFilters) {
+        this.isReadAfterFilters = isReadAfterFilters;
+        this.file = file;
+        this.rowGroup = rowGroup;
+        this.bindings = bindings;
+        readers = new ColumnReader[bindings.size()];
+        constants = new FlatVector[bindings.size()];
+        readerPositions = new long[bindings.size()];
+        variableWidthColumns = IntStream.range(0, bindings.size())
+                .filter(column -> switch (bindings.get(column).column().type().getRepresentation()) {
+                    case BYTES, ARRAY, MAP, ROW -> true;
+                    default -> false;
+                })
+                .toArray();
+        file.prefetch(bindings.stream()
+                .flatMapToInt(binding -> binding instanceof ColumnBinding.Stored stored
+                        ? stored.field().getLeafIndexes()
+                        : IntStream.empty())
+                .distinct()
+                .mapToObj(rowGroup.chunks()::get)
+                .map(chunk -> new InputFile.Range(chunk.offset(), chunk.sizeBytes()))
+                .toList());
+    }
+
+    /** Scans a row group, and does not open the file if the group's statistics rule out a match. */
+    public static BatchSource openScan(
+            FileStorage storage,
+            FileEntry file,
+            ParquetFooter.RowGroup rowGroup,
+            List<ColumnBinding> bindings,
+            ScanRequest request) {
+        if (!RangePruner.compile(request.pruningPredicate())
+                .mayMatch(column -> bindings.get(column).getRange(rowGroup))) {
+            return new EmptySource();
+        }
+        BitSet filterColumns = new BitSet();
+        request.filters().forEach(filter -> filter.columns().forEach(filterColumns::set));
+        IntPredicate isReadAfterFilters = column -> !request.filters().isEmpty() && !filterColumns.get(column);
+        return new FilteringScan(
+                new RowGroupSource(storage.openFile(file), rowGroup, bindings, isReadAfterFilters), request);
+    }
+
+    @Override
+    public int advance() {
+        fullBatchStart += fullBatchSize;
+        batchStart = fullBatchStart;
+        batchSize = (int) Math.min(Batch.TARGET_ROW_COUNT, rowGroup.rowCount() - batchStart);
+        for (int i = 0; i < variableWidthColumns.length && batchSize > 1; i++) {
+            batchSize = Math.min(
+                    batchSize, getRowLimit(variableWidthColumns[i], isReadAfterFilters.test(variableWidthColumns[i])));
+        }
+        fullBatchSize = batchSize;
+        return batchSize;
+    }
+
+    /** The size of nested rows is known only after the preceding ones are decoded, which waits until a row passes the filters. */
+    @Override
+    public int selectRange(int firstRow, int maxRowCount) {
+        batchStart = fullBatchStart + firstRow;
+        batchSize = maxRowCount;
+        for (int column : variableWidthColumns) {
+            if (readers[column] instanceof NestedColumnReader && isReadAfterFilters.test(column)) {
+                batchSize = Math.min(batchSize, getRowLimit(column, false));
+            }
+        }
+        return batchSize;
+    }
+
+    private int getRowLimit(int column, boolean isEstimate) {
+        int maxBytes = Math.min(TARGET_COLUMN_BYTES, TARGET_BATCH_BYTES / variableWidthColumns.length);
+        try {
+            return switch (bindings.get(column)) {
+                case ColumnBinding.Constant constant ->
+                    ColumnSource.getRowLimit(
+                            maxBytes, constant.value() instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0);
+                case ColumnBinding.RowPosition _, ColumnBinding.Inherited _ -> Batch.TARGET_ROW_COUNT;
+                case ColumnBinding.Stored stored
+                when canStayUnopened(column, stored, maxBytes) -> Batch.TARGET_ROW_COUNT;
+                case ColumnBinding.Stored stored ->
+                    isEstimate
+                            ? seekReader(column, stored).estimateRowLimit(maxBytes)
+                            : seekReader(column, stored).getRowLimit(maxBytes);
+            };
+        } catch (RuntimeException e) {
+            throw describeFailure(column, e);
+        }
+    }
+
+    /**
+     * A small chunk of an output column is not opened until a row passes the filters. The footer bounds the memory of its
+     * first batch, in which rows share long dictionary entries, and the consumer divides a batch that is too large to copy.
+     */
+    private boolean canStayUnopened(int column, ColumnBinding.Stored binding, long maxBytes) {
+        return readers[column] == null
+                && isReadAfterFilters.test(column)
+                && binding.field() instanceof ParquetField.Primitive primitive
+                && rowGroup.chunks().get(primitive.leafIndex()).uncompressedSizeBytes()
+                        <= FlatColumnReader.MAX_OVERSHOOT_FACTOR * maxBytes;
+    }
+
+    @Override
+    public Vector readColumn(int column, int @Nullable [] rows, int count) {
+        return switch (bindings.get(column)) {
+            case ColumnBinding.Constant constant -> {
+                FlatVector value = constants[column];
+                if (value == null) {
+                    value = Vector.of(constant.column().type(), List.of(constant.value()));
+                    constants[column] = value;
+                }
+                yield new ConstantVector(count, value);
+            }
+            case ColumnBinding.RowPosition _ -> getRowPositions(rows, count);
+            case ColumnBinding.Inherited inherited -> readInherited(column, inherited, rows, count);
+            case ColumnBinding.Stored stored -> readStored(column, stored, rows, count);
+        };
+    }
+
+    private Vector readInherited(int column, ColumnBinding.Inherited binding, int @Nullable [] rows, int count) {
+        LongVector result = getRowPositions(rows, count);
+        long[] values = result.values();
+        LongVector stored = binding.stored() == null
+                ? null
+                : (LongVector) readStored(column, binding.stored(), rows, count).flatten();
+        for (int i = 0; i < count; i++) {
+            values[i] = stored == null || stored.isNull(i)
+                    ? binding.base() + binding.step() * values[i]
+                    : stored.values()[i];
+        }
+        return result;
+    }
+
+    private LongVector getRowPositions(int @Nullable [] rows, int count) {
+        long[] positions = new long[count];
+        for (int i = 0; i < count; i++) {
+            positions[i] = rowGroup.firstRow() + batchStart + (rows == null ? i : rows[i]);
+        }
+        return new LongVector(count, positions, null);
+    }
+
+    private Vector readStored(int column, ColumnBinding.Stored binding, int @Nullable [] rows, int count) {
+        try {
+            ColumnReader reader = seekReader(column, binding);
+            readerPositions[column] += batchSize;
+            return reader.read(batchSize, rows, count);
+        } catch (RuntimeException e) {
+            throw describeFailure(column, e);
+        }
+    }
+
+    /** Returns the reader of {@code column}, positioned at the start of the batch. */
+    private ColumnReader seekReader(int column, ColumnBinding.Stored binding) {
+        ColumnReader reader = readers[column];
+        if (reader == null) {
+            reader = createReader(binding.field(), binding.column().type());
+            readers[column] = reader;
+        }
+        reader.skip(batchStart - readerPositions[column]);
+        readerPositions[column] = batchStart;
+        return reader;
+    }
+
+    private RuntimeException describeFailure(int column, RuntimeException failure) {
+        return ParquetErrors.describeFailure(
+                file.getEntry(), "column " + bindings.get(column).column().name(), failure);
+    }
+
+    private ColumnReader createReader(ParquetField field, Type type) {
+        if (field instanceof ParquetField.Primitive primitive) {
+            ParquetFooter.Chunk chunk = rowGroup.chunks().get(primitive.leafIndex());
+            ParquetErrors.checkFormat(chunk.valueCount() == rowGroup.rowCount(), "a column has more values than rows");
+            return new FlatColumnReader(new PageCursor(file, chunk, primitive, type), type);
+        }
+        return new NestedColumnReader(file, rowGroup, field, type);
+    }
+
+    @Override
+    public void close() {
+        for (ColumnReader reader : readers) {
+            if (reader != null) {
+                reader.close();
+            }
+        }
+        file.close();
+    }
+}

@@ -1,0 +1,2 @@
+/** Decodes the values and levels of one Parquet page. */
+package dev.bobbin.formats.parquet.encoding;

@@ -1,0 +1,63 @@
+package dev.bobbin.formats.parquet.type;
+
+import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.Representation;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.TimeType;
+import dev.bobbin.core.type.TimestampType;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
+import dev.bobbin.core.vector.FlatVector;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.Vector;
+import dev.bobbin.formats.parquet.page.ParquetErrors.TypeMismatchException;
+import java.util.Collections;
+import org.apache.parquet.format.SchemaElement;
+
+/** Converts non-null values from their physical type to the representation of a SQL type. It keeps their order. */
+@FunctionalInterface
+public interface ValueConverter {
+    ValueConverter IDENTITY = values -> values;
+
+    FlatVector convert(FlatVector values);
+
+    /** @throws TypeMismatchException if {@code target} is not the element's type or a wider one */
+    static ValueConverter create(SchemaElement element, Type target, WriterCalendar calendar) {
+        PrimitiveTypes.checkSupported(element);
+        Type source = PrimitiveTypes.getType(element);
+        if (source == SimpleType.UNKNOWN) {
+            return values -> Vector.of(target, Collections.nCopies(values.size(), Value.NULL));
+        }
+        if (Types.isFloatingPoint(source) && target == SimpleType.BIGINT) {
+            return values -> Conversions.toExactLongs(Conversions.toDoubles(values));
+        }
+        if (source instanceof TimeType && target == SimpleType.BIGINT) {
+            return IDENTITY;
+        }
+        if (!StoredTypes.canRead(source, target)) {
+            throw new TypeMismatchException("%s cannot be read as %s".formatted(source, target));
+        }
+        boolean unsigned = PrimitiveTypes.isUnsigned(element);
+        boolean binary = PrimitiveTypes.getPhysicalType(element) == SimpleType.VARBINARY;
+        ValueConverter conversion = switch (target) {
+            case DecimalType decimal -> {
+                int addedScale = decimal.scale() - (source instanceof DecimalType stored ? stored.scale() : 0);
+                yield values -> Conversions.toDecimals(values, unsigned, addedScale, decimal.isShort());
+            }
+            case TimestampType timestamp -> {
+                int precision = source instanceof TimestampType stored ? stored.precision() : 6;
+                yield binary
+                        ? values -> Conversions.decodeInt96(values, timestamp, calendar)
+                        : values ->
+                                Conversions.toTimestamps(values, precision, timestamp.getRepresentation(), calendar);
+            }
+            case SimpleType.DATE -> calendar::convertDates;
+            case TimeType _ -> values -> Conversions.toTimes(values, ((TimeType) source).precision());
+            case SimpleType.UUID -> Conversions::requireUuids;
+            default -> target.getRepresentation() == Representation.DOUBLE ? Conversions::toDoubles : IDENTITY;
+        };
+        return unsigned && element.type == org.apache.parquet.format.Type.INT32
+                ? values -> conversion.convert(Conversions.mapLongs(values, value -> value & 0xFFFF_FFFFL))
+                : conversion;
+    }
+}

@@ -1,0 +1,2 @@
+/** Writes Parquet files from batches. */
+package dev.bobbin.formats.parquet.write;

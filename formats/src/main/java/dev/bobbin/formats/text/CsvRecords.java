@@ -1,0 +1,387 @@
+package dev.bobbin.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.Texts;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Types;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.VectorBuilder;
+import dev.bobbin.formats.text.CsvTokenizer.Cells;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a CSV file below its header. */
+public final class CsvRecords extends AbstractIterator<TextRecord> implements TextRecords {
+    /** The name of an unnamed first column, unless it only numbers the rows, as pandas and R write it. */
+    public static final String UNNAMED_COLUMN = "_col0";
+
+    private static final Pattern CODE_WITH_LETTER_E = Pattern.compile("\\d+[eE]\\d+");
+
+    private final TextFile file;
+    private final boolean mayGroupDigits;
+    private final Set<String> nullValues;
+    private final byte[][] encodedNullValues;
+    private final CsvTokenizer tokenizer;
+    private final Map<String, Integer> columnIndexes = new LinkedHashMap<>();
+    private final List<String> header;
+    private final CsvRowValidator validator;
+    private final DigitGrouping digitGrouping = new DigitGrouping();
+
+    /** The columns without a sampled value in which this range has had text, so that no later value changes their type. */
+    private final Set<String> textColumns = new HashSet<>();
+
+    /** If true, quotes do not distinguish the empty string from NULL. */
+    private final boolean quotesEveryCell;
+
+    /** The rows that were read ahead, and are not yet returned. */
+    private final Deque<Cells> bufferedRows = new ArrayDeque<>();
+
+    private final TextOptions options;
+    private final char delimiter;
+    private final long dataOffset;
+    private final long endOffset;
+    private boolean searchesTotals;
+    private long rowCount;
+    private String firstRowLabel = "";
+    private boolean hasRowNumbers;
+
+    public CsvRecords(TextFile file, TextOptions options, RowRange range) {
+        endOffset = range.end();
+        this.file = file;
+        nullValues = Set.copyOf(options.nullValues());
+        encodedNullValues =
+                nullValues.stream().map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new);
+        CsvLayout layout;
+        try {
+            layout = CsvLayout.detect(file, options);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        mayGroupDigits = layout.delimiter().equals(";");
+        delimiter = layout.delimiter().charAt(0);
+        tokenizer = new CsvTokenizer(file, delimiter);
+        this.options = options;
+        searchesTotals = !Boolean.FALSE.equals(options.totalsRow());
+        boolean hasHeaderRow = !Boolean.FALSE.equals(options.header());
+        int skipRowCount = hasHeaderRow ? layout.headerIndex() : layout.skipRowCount();
+        for (int index = 0; index < skipRowCount; index++) {
+            tokenizer.readRow();
+        }
+        long headerOffset = file.getOffset();
+        Cells headerCells = hasHeaderRow ? tokenizer.readRow() : null;
+        header = hasHeaderRow
+                ? Optional.ofNullable(headerCells).map(Cells::getTexts).orElse(List.of())
+                : options.columnNames();
+        if (!layout.hasCertainHeader()) {
+            throw file.createError(
+                    headerOffset,
+                    "this row or the one above may be the header; set skipRows and delimiter in "
+                            + TextOptions.DECLARATION_FILE_NAME);
+        }
+        if (options.header() == null && layout.mayHeaderBeData()) {
+            throw file.createError(
+                    headerOffset,
+                    "expected a header with the column names, but found values: %s; set header or skipRows in %s"
+                            .formatted(CsvRowValidator.describeHeader(header), TextOptions.DECLARATION_FILE_NAME));
+        }
+        hasRowNumbers = header.size() > 1 && header.getFirst().isBlank();
+        for (int index = 0; index < header.size(); index++) {
+            String name = index == 0 && hasRowNumbers
+                    ? UNNAMED_COLUMN
+                    : header.get(index).strip().toLowerCase(Locale.ROOT);
+            if (!name.isEmpty() && columnIndexes.put(name, index) != null) {
+                throw file.createError(
+                        headerOffset,
+                        "the header names column %s twice; set header to false, skipRows and columns in %s"
+                                .formatted(Texts.truncate(name, 100, "..."), TextOptions.DECLARATION_FILE_NAME));
+            }
+        }
+        int minCellCount = columnIndexes.values().stream()
+                .mapToInt(index -> index + 1)
+                .max()
+                .orElse(0);
+        dataOffset = file.getOffset();
+        bufferFirstRows();
+        quotesEveryCell = Stream.concat(
+                        Stream.ofNullable(headerCells),
+                        bufferedRows.stream().filter(cells -> hasText(cells) || cells.isQuoted(0)))
+                .allMatch(cells -> IntStream.range(0, Math.min(minCellCount, cells.getCount()))
+                        .allMatch(cells::isQuoted));
+        List<Cells> firstRows = bufferedRows.stream().filter(this::hasValue).toList();
+        validator = new CsvRowValidator(header, minCellCount, firstRows, options, layout.delimiter());
+        if (!firstRows.isEmpty() && firstRows.getFirst().offset() < range.start()) {
+            firstRowLabel = firstRows.getFirst().getText(0);
+            hasRowNumbers = false;
+        }
+        skipToOffset(range.start());
+        file.prefetchRows(endOffset);
+    }
+
+    /** Every range of a file reads the same first rows, so all agree on what those show. */
+    private void bufferFirstRows() {
+        long end = file.getOffset() + CsvLayout.PREVIEW_BYTES;
+        while (bufferedRows.size() < CsvLayout.PREVIEW_ROW_COUNT && file.getOffset() < end) {
+            Cells cells = tokenizer.readRow();
+            if (cells == null) {
+                return;
+            }
+            bufferedRows.add(cells);
+        }
+    }
+
+    /** Moves to the first row that starts at or after {@code offset}. */
+    private void skipToOffset(long offset) {
+        bufferedRows.removeIf(cells -> cells.offset() < offset || !isDataRow(cells));
+        if (file.getOffset() < offset) {
+            file.seekTo(new CsvBoundaries(file, tokenizer).findRowBefore(offset, file.getOffset()));
+        }
+        while (file.getOffset() < offset) {
+            requireNonNull(tokenizer.readRow(), "A range starts after the end of its file");
+        }
+    }
+
+    /** Returns an inference for each column in the order of the header. {@code inferences} lacks the columns without values. */
+    public Map<String, TypeInference> orderColumns(Map<String, TypeInference> inferences) {
+        digitGrouping.getAmbiguousColumns().stream()
+                .filter(inferences::containsKey)
+                .forEach(name -> requireNonNull(inferences.get(name)).addKind(TypeInference.Kind.TEXT));
+        return Maps.toMap(columnIndexes.keySet(), name -> inferences.getOrDefault(name, new TypeInference()));
+    }
+
+    /** Returns whether the first column has no name, and so far is empty or counts the rows from 0 or 1. */
+    public boolean hasRowNumbers() {
+        return hasRowNumbers;
+    }
+
+    /** Returns the next row of the range, or null. */
+    private @Nullable Cells readDataRow() {
+        while (true) {
+            if (searchesTotals && bufferLastRows()) {
+                searchesTotals = false;
+                new CsvTotals(file, options, header.size())
+                        .findTotalsRow(List.copyOf(bufferedRows), delimiter, dataOffset)
+                        .ifPresent(offset -> bufferedRows.removeIf(cells -> cells.offset() == offset));
+            }
+            if (!bufferedRows.isEmpty()) {
+                return bufferedRows.getFirst().offset() < endOffset ? bufferedRows.poll() : null;
+            }
+            if (file.getOffset() >= endOffset || !bufferNextRow()) {
+                return null;
+            }
+        }
+    }
+
+    /** Reads ahead, also beyond the range, and returns whether that reaches the end of the file. */
+    private boolean bufferLastRows() {
+        while (bufferedRows.size() < 2
+                || (bufferedRows.size() <= CsvLayout.PREVIEW_ROW_COUNT
+                        && file.getOffset() - bufferedRows.getFirst().offset() < CsvLayout.PREVIEW_BYTES)) {
+            if (!bufferNextRow()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns false at the end of the file. */
+    private boolean bufferNextRow() {
+        Cells cells = tokenizer.readRow();
+        if (cells != null && isDataRow(cells)) {
+            bufferedRows.add(cells);
+        }
+        return cells != null;
+    }
+
+    /** With several columns, the rows that spreadsheets leave empty are not data. */
+    private boolean isDataRow(Cells cells) {
+        return header.size() == 1 || hasValue(cells);
+    }
+
+    private boolean hasValue(Cells cells) {
+        return hasText(cells)
+                || (!quotesEveryCell
+                        && cells.getCount() >= header.size()
+                        && IntStream.range(0, cells.getCount()).anyMatch(cells::isQuoted));
+    }
+
+    private static boolean hasText(Cells cells) {
+        for (int index = 0; index < cells.getCount(); index++) {
+            if (cells.getFirstByte(index) > '"' || !cells.getText(index).isBlank()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    protected @Nullable TextRecord computeNext() {
+        Cells cells = readDataRow();
+        if (cells == null) {
+            return endOfData();
+        }
+        Row row = new Row(cells);
+        String defect = validator.findDefect(cells);
+        if (defect != null) {
+            throw row.createError(defect);
+        }
+        if (hasRowNumbers) {
+            hasRowNumbers = isNextRowNumber(cells.getText(0));
+        }
+        rowCount++;
+        return row;
+    }
+
+    @Override
+    public BiPredicate<TextRecord, VectorBuilder> createCanonicalAppender(TextColumn column) {
+        int index = columnIndexes.getOrDefault(column.name(), -1);
+        if (index < 0) {
+            return (_, _) -> false;
+        }
+        CanonicalParser parser = new CanonicalParser(column);
+        boolean checksGrouping = mayGroupDigits && column.inferred() && Types.isNumeric(column.type());
+        return (row, builder) -> appendCell(((Row) row).cells, index, parser, checksGrouping, builder);
+    }
+
+    private boolean appendCell(
+            Cells cells, int index, CanonicalParser parser, boolean checksGrouping, VectorBuilder builder) {
+        byte[] data = cells.data();
+        int start = cells.findStart(index);
+        int end = cells.findEnd(index, start);
+        if (start < end && data[start] == '"') {
+            start++;
+            end--;
+            if (start == end || ByteScanner.findByte(data, start, end, '"') < end) {
+                return false;
+            }
+        }
+        if (start == end) {
+            builder.appendNull();
+            return true;
+        }
+        for (byte[] nullValue : encodedNullValues) {
+            if (nullValue.length == end - start && Arrays.equals(data, start, end, nullValue, 0, nullValue.length)) {
+                return false;
+            }
+        }
+        int groupStart = end - ".000".length();
+        return !(checksGrouping && groupStart > start && data[groupStart] == '.')
+                && parser.appendValue(data, start, end, builder);
+    }
+
+    private boolean isNextRowNumber(String label) {
+        if (rowCount == 0) {
+            firstRowLabel = label;
+        }
+        return label.equals(
+                switch (firstRowLabel) {
+                    case "0" -> String.valueOf(rowCount);
+                    case "1" -> String.valueOf(rowCount + 1);
+                    default -> "";
+                });
+    }
+
+    /** {@code 12E3} may be a code. Spreadsheets save with semicolons where {@code 1.234} means 1234. */
+    private boolean isAmbiguousNumber(String text) {
+        return (mayGroupDigits && DigitGrouping.GROUPED_DIGITS.matcher(text).matches())
+                || ((text.indexOf('e') > 0 || text.indexOf('E') > 0)
+                        && CODE_WITH_LETTER_E.matcher(text).matches());
+    }
+
+    private final class Row implements TextRecord {
+        private final Cells cells;
+
+        Row(Cells cells) {
+            this.cells = cells;
+        }
+
+        @Override
+        public void describeFields(Function<String, TypeInference> inferences) {
+            columnIndexes.forEach((name, index) -> {
+                String text = cells.getText(index).strip();
+                digitGrouping.addCell(name, text);
+                if (isAmbiguousNumber(text)) {
+                    inferences.apply(name).addKind(TypeInference.Kind.TEXT);
+                } else if (!text.isEmpty() && !nullValues.contains(text)) {
+                    inferences.apply(name).addText(text, true);
+                }
+            });
+        }
+
+        @Override
+        public void requireKnownFields(Set<String> columnNames) {
+            if (!header.getFirst().isBlank() || columnNames.contains(UNNAMED_COLUMN)) {
+                return;
+            }
+            String label = cells.getText(0);
+            if (!label.isEmpty() && (firstRowLabel.isEmpty() || Longs.tryParse(label) == null)) {
+                throw createError(
+                        "the unnamed first column has the value '%s', which is not a row number; declare the column %s in %s"
+                                .formatted(
+                                        Texts.truncate(label, 100, "..."),
+                                        UNNAMED_COLUMN,
+                                        TextOptions.DECLARATION_FILE_NAME));
+            }
+        }
+
+        @Override
+        public Optional<Value> findValue(TextColumn column) {
+            Integer index = columnIndexes.get(column.name());
+            return index == null ? Optional.empty() : Optional.of(parseCell(column, index));
+        }
+
+        @Override
+        public long getSizeBytes() {
+            return cells.getSizeBytes();
+        }
+
+        @Override
+        public BobbinException createError(String cause) {
+            return file.createError(cells.offset(), cause);
+        }
+
+        private Value parseCell(TextColumn column, int index) {
+            String cell = cells.getText(index);
+            boolean isText = column.type() instanceof VarcharType || column.type() == SimpleType.UNKNOWN;
+            String text = isText ? cell : cell.strip();
+            if (nullValues.contains(text)
+                    || (text.isEmpty() && (!isText || quotesEveryCell || !cells.isQuoted(index)))) {
+                return Value.NULL;
+            }
+            if (column.type() == SimpleType.UNKNOWN
+                    && (textColumns.contains(column.name()) || isAmbiguousNumber(text))) {
+                return Value.of(text);
+            }
+            boolean ambiguous = column.inferred() && Types.isNumeric(column.type()) && isAmbiguousNumber(text);
+            Value value = column.parseValue(column.type(), text)
+                    .filter(_ -> !ambiguous)
+                    .orElseThrow(() -> createError(column.describeMismatch(column.type(), cell)));
+            if (column.type() == SimpleType.UNKNOWN && !text.isBlank() && !nullValues.contains(text.strip())) {
+                textColumns.add(column.name());
+            }
+            return value;
+        }
+    }
+}

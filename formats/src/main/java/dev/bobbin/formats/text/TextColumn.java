@@ -1,0 +1,62 @@
+package dev.bobbin.formats.text;
+
+import dev.bobbin.core.error.Texts;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.TimestampType;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A column of a text table, with the spellings that it accepts.
+ *
+ * @param type has {@code unknown} in place of each {@code varchar} of which the sample has no value
+ * @param inferred whether the type comes from a sample. Such a column refuses a value that would have changed its type, as {@code 02134} would.
+ * @param paddedScale the number of fractional digits to which the sample pads numbers with zeros, or {@link #ANY_SCALE}
+ */
+public record TextColumn(String name, Type type, boolean inferred, int paddedScale) {
+    public static final int ANY_SCALE = 0;
+
+    /** Returns the value that {@code text} spells in {@code valueType}, which is the column's type or a part of it. */
+    Optional<Value> parseValue(Type valueType, String text) {
+        if (valueType == SimpleType.UNKNOWN) {
+            return TypeInference.inferType(List.of(text.strip())) instanceof VarcharType
+                    ? Optional.of(Value.of(text))
+                    : Optional.empty();
+        }
+        if (inferred && valueType instanceof TimestampType && text.indexOf(':') < 0) {
+            return Optional.empty();
+        }
+        if (inferred && Types.isNumeric(valueType)) {
+            NumberText number = NumberText.parse(text);
+            if (number == null
+                    || number.isCode()
+                    || (Types.isIntegral(valueType) && !number.isPlainInteger())
+                    || !number.isPaddedTo(paddedScale)
+                    || (valueType == SimpleType.DOUBLE && !number.fitsDouble())) {
+                return Optional.empty();
+            }
+        }
+        return TextValues.parse(valueType, text);
+    }
+
+    /** @param valueType the column's type, or the part of it that {@code text} does not fit */
+    String describeMismatch(Type valueType, String text) {
+        if (valueType == SimpleType.UNKNOWN) {
+            return "the value '%s' of column %s is not text, but the first rows of the table's files have no value from which to infer its type; declare the column's type in %s"
+                    .formatted(Texts.truncate(text, 100, "..."), name, TextOptions.DECLARATION_FILE_NAME);
+        }
+        return "the value '%s' of column %s is not a %s%s"
+                .formatted(
+                        Texts.truncate(text, 100, "..."),
+                        name,
+                        type,
+                        inferred
+                                ? " like those in the first rows of the table's files; declare the column's type in "
+                                        + TextOptions.DECLARATION_FILE_NAME
+                                : ", its type in " + TextOptions.DECLARATION_FILE_NAME);
+    }
+}

@@ -1,0 +1,25 @@
+package dev.bobbin.formats.text;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The declared options of a table's text files.
+ *
+ * @param delimiter null to detect it; likewise {@code header} and {@code skipRows}
+ * @param header whether the first row of a CSV file names the columns
+ * @param skipRows the number of rows above the header, empty ones included
+ * @param totalsRow whether a last row that holds totals is skipped; null to refuse it
+ * @param columnNames the declared columns, which name the cells of a file without a header
+ * @param nullValues the cells that are NULL besides the empty one
+ */
+public record TextOptions(
+        @Nullable String delimiter,
+        @Nullable Boolean header,
+        @Nullable Integer skipRows,
+        @Nullable Boolean totalsRow,
+        List<String> columnNames,
+        List<String> nullValues) {
+    /** The file in a table's directory that declares these options and the types of columns. */
+    public static final String DECLARATION_FILE_NAME = "_schema.json";
+}

@@ -1,0 +1,165 @@
+package dev.bobbin.formats.text;
+
+import com.google.common.collect.Iterables;
+import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.VarcharType;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the values of a column or of a nested field, and finds a type that holds all of them without loss. */
+public final class TypeInference {
+    /** Objects with more distinct keys are maps if each has less than {@link #MAX_MAP_KEY_FRACTION} of them on average. */
+    private static final int MIN_MAP_KEY_COUNT = 200;
+
+    private static final double MAX_MAP_KEY_FRACTION = 0.1;
+
+    /** Objects with more distinct keys are always maps. */
+    private static final int MAX_FIELD_COUNT = 2000;
+
+    enum Kind {
+        BOOLEAN,
+        NUMBER,
+        DATE,
+        TIMESTAMP,
+        TEXT,
+        ARRAY,
+        OBJECT
+    }
+
+    private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+    private final NumberInference numbers = new NumberInference();
+    private final Map<String, TypeInference> fields = new LinkedHashMap<>();
+
+    /** The elements of arrays, or the values of maps. */
+    private @Nullable TypeInference elements;
+
+    private boolean map;
+    private long objectCount;
+    private long entryCount;
+
+    void addKind(Kind kind) {
+        kinds.add(kind);
+    }
+
+    /** @param mayBeCode false if the file's syntax says that digits are a number */
+    void addText(String text, boolean mayBeCode) {
+        if (kinds.contains(Kind.TEXT)) {
+            return;
+        }
+        NumberText number = NumberText.parse(text);
+        if (number == null) {
+            kinds.add(TextValues.classifyText(text));
+        } else {
+            kinds.add(number.isCode() ? Kind.TEXT : Kind.NUMBER);
+            numbers.addNumber(number, mayBeCode);
+        }
+    }
+
+    /** Registers an object, whose values the caller then adds to {@link #getField}. */
+    void addObject(Set<String> keys) {
+        kinds.add(Kind.OBJECT);
+        objectCount++;
+        entryCount += keys.size();
+        if (keys.contains("")
+                || keys.stream()
+                                .map(key -> key.toLowerCase(Locale.ROOT))
+                                .distinct()
+                                .count()
+                        < keys.size()) {
+            convertToMap();
+        }
+    }
+
+    TypeInference getField(String key) {
+        if (fields.size() > MAX_FIELD_COUNT) {
+            convertToMap();
+        }
+        return map ? getElements() : fields.computeIfAbsent(key.toLowerCase(Locale.ROOT), _ -> new TypeInference());
+    }
+
+    TypeInference getElements() {
+        if (elements == null) {
+            elements = new TypeInference();
+        }
+        return elements;
+    }
+
+    public void addAll(TypeInference other) {
+        kinds.addAll(other.kinds);
+        numbers.addAll(other.numbers);
+        objectCount += other.objectCount;
+        entryCount += other.entryCount;
+        if (other.map) {
+            convertToMap();
+        }
+        if (other.elements != null) {
+            getElements().addAll(other.elements);
+        }
+        other.fields.forEach((name, field) -> getField(name).addAll(field));
+    }
+
+    /** @param complete whether every row of the table was inspected */
+    public TextColumn toColumn(String name, boolean complete) {
+        Type type = getType(complete, complete ? VarcharType.VARCHAR : SimpleType.UNKNOWN);
+        return new TextColumn(name, type, true, numbers.getPaddedScale(complete));
+    }
+
+    /** Returns the SQL type, in which a column or field without values is {@code varchar}. */
+    public Type getType(boolean complete) {
+        return getType(complete, VarcharType.VARCHAR);
+    }
+
+    /** Returns the type of a column that has exactly the values {@code texts}. */
+    public static Type inferType(Collection<String> texts) {
+        TypeInference inference = new TypeInference();
+        texts.forEach(text -> inference.addText(text, true));
+        return inference.getType(true);
+    }
+
+    /** @param emptyType the type of a column or field without values */
+    private Type getType(boolean complete, Type emptyType) {
+        if (kinds.isEmpty()) {
+            return emptyType;
+        }
+        return switch (kinds.size() == 1 ? Iterables.getOnlyElement(kinds) : Kind.TEXT) {
+            case BOOLEAN -> SimpleType.BOOLEAN;
+            case NUMBER -> numbers.getType(complete);
+            case DATE -> SimpleType.DATE;
+            case TIMESTAMP -> TextValues.INFERRED_TIMESTAMP;
+            case TEXT -> VarcharType.VARCHAR;
+            case ARRAY -> new ArrayType(getElements().getType(complete, emptyType));
+            case OBJECT -> getObjectType(complete, emptyType);
+        };
+    }
+
+    private Type getObjectType(boolean complete, Type emptyType) {
+        if (fields.size() > MIN_MAP_KEY_COUNT
+                && (double) entryCount / objectCount < MAX_MAP_KEY_FRACTION * fields.size()) {
+            convertToMap();
+        }
+        if (map) {
+            return new MapType(VarcharType.VARCHAR, getElements().getType(complete, emptyType));
+        }
+        return fields.isEmpty()
+                ? emptyType
+                : new RowType(fields.entrySet().stream()
+                        .map(field -> new RowType.Field(
+                                field.getKey(), field.getValue().getType(complete, emptyType)))
+                        .toList());
+    }
+
+    private void convertToMap() {
+        map = true;
+        fields.values().forEach(field -> getElements().addAll(field));
+        fields.clear();
+    }
+}

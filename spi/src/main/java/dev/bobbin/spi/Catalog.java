@@ -1,0 +1,79 @@
+package dev.bobbin.spi;
+
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.plan.stage.Split;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** A source of tables. It is thread-safe. Schema, table and column names are lower case. */
+public interface Catalog {
+    List<String> listSchemas();
+
+    /** Returns whether the schema exists. A generator has more schemas than it lists. */
+    default boolean hasSchema(String schema) {
+        return listSchemas().contains(schema);
+    }
+
+    /** Returns the schema's tables, or none if it does not exist. */
+    List<String> listTables(String schema);
+
+    /** Returns the table's current version. Coordinators call this. */
+    Optional<Table> findTable(Session session, String schema, String table);
+
+    /** Returns an earlier version of the table. */
+    default Optional<Table> findTable(Session session, String schema, String table, TableVersion version) {
+        throw new BobbinException(StandardErrorCode.NOT_SUPPORTED, "This catalog does not support versioned tables");
+    }
+
+    /** Returns the table whose access rules apply to {@code table}: the one that a metadata table describes, or else itself. */
+    default String getBaseTable(String schema, String table) {
+        return table;
+    }
+
+    /** Returns whether the table exists, even if it cannot be read. */
+    default boolean hasTable(Session session, String schema, String table) {
+        return findTableDefinition(session, schema, table).isPresent();
+    }
+
+    /** Returns whether the view exists, even if it cannot be read. */
+    default boolean hasView(String schema, String view) {
+        return findView(schema, view).isPresent();
+    }
+
+    /** Returns what SHOW CREATE TABLE prints, or nothing if the table does not exist. */
+    default Optional<TableDefinition> findTableDefinition(Session session, String schema, String table) {
+        return findTable(session, schema, table).map(found -> TableDefinition.ofColumns(found.getColumns()));
+    }
+
+    /** Returns a thread-safe {@link #findTableDefinition} for many tables of {@code schema}, which may list the schema only once. */
+    default Function<String, Optional<TableDefinition>> createDefinitionReader(Session session, String schema) {
+        return table -> findTableDefinition(session, schema, table);
+    }
+
+    /** Returns the schema's views, which {@link #listTables} omits, or none if the schema does not exist. */
+    default List<String> listViews(String schema) {
+        return List.of();
+    }
+
+    default Optional<View> findView(String schema, String view) {
+        return Optional.empty();
+    }
+
+    /** Returns the handle with which this process opens the splits of {@code table} for the statement of {@code session}. */
+    default TableHandle beginScan(Session session, TableHandle table) {
+        return table;
+    }
+
+    /** Reads one split. Workers call this. A missing, changed or corrupt file raises an error that names it. */
+    BatchSource openSplit(TableHandle table, Split split, ScanRequest request);
+
+    /** Returns whether opening a split waits for storage, and so should start before its rows are needed. */
+    default boolean opensSplitsEarly(TableHandle table) {
+        return false;
+    }
+}

@@ -1,0 +1,34 @@
+package dev.bobbin.spi;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.vector.Batch;
+import java.util.List;
+
+/** The columns and statistics of one version of a table. Equal data gives equal results from every method. */
+public interface TableDescription {
+    List<Column> getColumns();
+
+    /** Returns the {@link HiddenColumns} that a scan can read too. */
+    default List<Column> getHiddenColumns() {
+        return List.of();
+    }
+
+    default List<Column> getAllColumns() {
+        return ImmutableList.copyOf(Iterables.concat(getColumns(), getHiddenColumns()));
+    }
+
+    /** Returns the exact or estimated number of rows. */
+    long getRowCount();
+
+    /** Returns whether {@link #getRowCount} is exact, so that it can answer {@code count(*)}. */
+    default boolean hasExactRowCount() {
+        return false;
+    }
+
+    ColumnStatistics getColumnStatistics(Column column);
+
+    /** Returns up to a few thousand rows from across the table, which stay valid. The same rows serve all columns. */
+    Batch getSample(List<Column> columns);
+}

@@ -1,0 +1,35 @@
+package dev.bobbin.spi;
+
+import dev.bobbin.core.type.Column;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored query.
+ *
+ * @param columns a catalog may store wider types, such as varchar for varchar(3); the planner casts to them
+ * @param catalog the default for the names in {@code sql}, like {@code schema}
+ * @param owner the user whose access rights {@code sql} runs with, or null for SECURITY INVOKER
+ */
+public record View(
+        String sql,
+        List<Column> columns,
+        @Nullable String catalog,
+        @Nullable String schema,
+        @Nullable String owner,
+        @Nullable String comment,
+        Map<String, String> columnComments) {
+    public TableDefinition toDefinition() {
+        return new TableDefinition(
+                columns.stream()
+                        .map(column -> new ColumnDefinition(
+                                column.name(), column.type(), true, columnComments.get(column.name())))
+                        .toList(),
+                comment,
+                List.of(),
+                List.of(),
+                null,
+                null);
+    }
+}

@@ -1,0 +1,2 @@
+/** What every catalog offers: tables, views, statistics and scans. */
+package dev.bobbin.spi;

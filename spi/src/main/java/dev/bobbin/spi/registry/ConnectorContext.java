@@ -1,0 +1,25 @@
+package dev.bobbin.spi.registry;
+
+import dev.bobbin.spi.io.MountChecks;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What a node offers to its connectors while they create their catalogs. */
+public final class ConnectorContext {
+    private final MountChecks mountChecks;
+    private final Map<Class<?>, Object> sharedInstances = new HashMap<>();
+
+    ConnectorContext(MountChecks mountChecks) {
+        this.mountChecks = mountChecks;
+    }
+
+    public MountChecks getMountChecks() {
+        return mountChecks;
+    }
+
+    /** Returns the node's only instance of {@code type}, such as a cache whose limit covers all connectors. */
+    public <T> T getSharedInstance(Class<T> type, Supplier<T> factory) {
+        return type.cast(sharedInstances.computeIfAbsent(type, _ -> factory.get()));
+    }
+}

@@ -1,0 +1,37 @@
+package dev.bobbin.spi.write;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.spi.ColumnDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of a table's definition. A {@code path} is a column's name, followed by those of nested fields. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface TableAlteration {
+    /** The column is the last one of {@code parentPath}, unless {@code isFirst} or {@code predecessor} is set. */
+    record AddColumn(
+            List<String> parentPath,
+            ColumnDefinition column,
+            boolean isFirst,
+            @Nullable String predecessor,
+            boolean ifNotExists)
+            implements TableAlteration {}
+
+    record DropColumn(List<String> path, boolean ifExists) implements TableAlteration {}
+
+    record RenameColumn(List<String> path, String newName, boolean ifExists) implements TableAlteration {}
+
+    record SetColumnType(List<String> path, Type type) implements TableAlteration {}
+
+    record DropNotNull(String column) implements TableAlteration {}
+
+    /** @param column null for the comment of the table itself */
+    record SetComment(@Nullable String column, @Nullable String comment) implements TableAlteration {}
+
+    /** A null component keeps its value. */
+    record SetProperties(
+            @Nullable List<String> partitioning,
+            @Nullable List<String> sortedBy,
+            @Nullable Integer formatVersion) implements TableAlteration {}
+}

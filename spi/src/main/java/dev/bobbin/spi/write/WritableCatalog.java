@@ -1,0 +1,116 @@
+package dev.bobbin.spi.write;
+
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.View;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A catalog that SQL can change. Every change has the same lifecycle: a coordinator begins it, which changes nothing and may be
+ * repeated or abandoned; the handle is logged; tasks write files, if it adds rows; any number of coordinators call {@link
+ * #commit}; the outcome is logged; and {@link #cleanUp} removes the garbage.
+ *
+ * <p>A handle identifies the table or view that existed when the change began, so its commit never affects a later one of
+ * the same name. {@code key} is the {@link ChangeHandle#idempotencyKey()}.
+ */
+public interface WritableCatalog extends Catalog {
+    ChangeHandle beginCreateSchema(String key, String schema, SaveMode mode);
+
+    /** Drops {@code relations}, the names of tables and views, one by one. The commit is rejected with SCHEMA_NOT_EMPTY if the schema has others. */
+    ChangeHandle beginDropSchema(String key, String schema, List<String> relations);
+
+    /**
+     * The table appears, or is replaced, together with its rows.
+     *
+     * @param sources the tables that the statement reads. If the replaced table is among them, a concurrent change of its rows is a conflict.
+     */
+    WritePlan beginCreateTable(
+            String key,
+            String schema,
+            String table,
+            TableDefinition definition,
+            SaveMode mode,
+            Collection<Table> sources);
+
+    ChangeHandle beginDropTable(String key, String schema, String table);
+
+    ChangeHandle beginRenameTable(String key, String schema, String table, String newSchema, String newTable);
+
+    WritePlan beginInsert(String key, String schema, String table);
+
+    /**
+     * Begins the removal of the rows for which {@code filter}, a deterministic predicate over {@link Table#getAllColumns()}, is true.
+     * It returns nothing unless metadata shows that these rows are whole files.
+     */
+    Optional<ChangeHandle> beginDeleteFiles(String key, Table table, Expression filter);
+
+    /**
+     * Begins a change of single rows. Its writers take three further columns: the {@link dev.bobbin.spi.HiddenColumns#ROW_ID} of the row to
+     * delete, or nulls, and a boolean that says whether the leading columns are a row to add. The leading columns end with the
+     * table's {@link dev.bobbin.spi.HiddenColumns#LINEAGE}, if it has any.
+     */
+    WritePlan beginRowChange(String key, RowChange change);
+
+    ChangeHandle beginAlterTable(String key, String schema, String table, TableAlteration alteration);
+
+    /**
+     * Begins to rewrite the files that may have a row for {@code filter}, and that have deleted rows or are smaller than
+     * {@code thresholdBytes}.
+     */
+    Compaction beginOptimize(String key, Table table, Expression filter, long thresholdBytes);
+
+    ChangeHandle beginExpireSnapshots(
+            String key, String schema, String table, long cutoffEpochMillis, int retainedCount);
+
+    ChangeHandle beginRemoveOrphanFiles(String key, String schema, String table, Duration minimumAge);
+
+    ChangeHandle beginRollback(String key, String schema, String table, long snapshotId);
+
+    ChangeHandle beginRenameView(String key, String schema, String name, String newSchema, String newName);
+
+    ChangeHandle beginCommentView(String key, String schema, String name, TableAlteration.SetComment comment);
+
+    ChangeHandle beginCreateView(String key, String schema, String name, View view, SaveMode mode);
+
+    ChangeHandle beginDropView(String key, String schema, String name);
+
+    /** Returns the row count of the table's commit that has {@code clientKey}. It throws if that was of another statement. */
+    Optional<Long> findClientCommit(String schema, String table, ClientKey clientKey);
+
+    /** Returns a change of rows that stores {@code clientKey} with its commit, and has no effect if the table has the key already. */
+    ChangeHandle addClientKey(ChangeHandle change, ClientKey clientKey);
+
+    /**
+     * Starts the files of one attempt. Workers call this.
+     *
+     * @param memoryLimitBytes the most that the writer buffers
+     */
+    TableWriter openWriter(ChangeHandle change, long memoryLimitBytes);
+
+    /**
+     * Applies the change atomically, unless an earlier call has, and returns the same outcome as that call. Any exception
+     * means that the outcome is unknown, and the caller repeats the call.
+     *
+     * <p>A caller may be paused anywhere, for any time, while another one decides. So each commit attempt reads the catalog, looks
+     * for the key in what it read, calls {@code fence}, and then makes one update that is conditional on what it read.
+     *
+     * @param files from {@link TableWriter#finish()} of exactly one attempt of each task; the same in every call
+     */
+    CommitResult commit(ChangeHandle change, List<byte[]> files, CommitFence fence);
+
+    /**
+     * Deletes the files that writers of the change made, other than {@code keptFiles}, and the files of a table that the
+     * change has dropped. It is idempotent, and is called more than once to catch late writers. It never deletes a file that is
+     * or may still be committed: if the outcome is open, it first aborts the change, or else deletes nothing.
+     *
+     * @param keptFiles those passed to {@link #commit}; none if that was never called or returned a rejection
+     * @param committed whether the logged outcome is {@link CommitResult.Committed}
+     */
+    void cleanUp(ChangeHandle change, List<byte[]> keptFiles, boolean committed);
+}

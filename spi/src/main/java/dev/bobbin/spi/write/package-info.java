@@ -1,0 +1,2 @@
+/** The interface through which statements change a catalog. */
+package dev.bobbin.spi.write;
