@@ -23,6 +23,7 @@
     <module>execution</module>
     <module>planner</module>
     <module>spool</module>
+    <module>control</module>
     <module>worker</module>
     <module>coordinator</module>
     <module>gateway</module>
@@ -146,6 +147,11 @@
       <dependency>
         <groupId>dev.bobbin</groupId>
         <artifactId>bobbin-spool</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.bobbin</groupId>
+        <artifactId>bobbin-control</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,11 +19,7 @@
     </dependency>
     <dependency>
       <groupId>dev.bobbin</groupId>
-      <artifactId>bobbin-spool</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.bobbin</groupId>
-      <artifactId>bobbin-worker</artifactId>
+      <artifactId>bobbin-control</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>
@@ -58,6 +54,11 @@
     <dependency>
       <groupId>dev.bobbin</groupId>
       <artifactId>bobbin-connector-iceberg</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.bobbin</groupId>
+      <artifactId>bobbin-worker</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

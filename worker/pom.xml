@@ -15,7 +15,7 @@
     </dependency>
     <dependency>
       <groupId>dev.bobbin</groupId>
-      <artifactId>bobbin-spool</artifactId>
+      <artifactId>bobbin-control</artifactId>
     </dependency>
   </dependencies>
 </project>

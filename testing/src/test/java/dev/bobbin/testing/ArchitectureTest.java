@@ -28,6 +28,7 @@ class ArchitectureTest {
             "gateway",
             "coordinator",
             "worker",
+            "control",
             "spool",
             "planner",
             "execution",
@@ -75,13 +76,13 @@ class ArchitectureTest {
     }
 
     @Test
-    void theCoordinatorUsesOnlyTheProtocolOfTheWorker() {
+    void theCoordinatorDoesNotDependOnTheWorker() {
         noClasses()
                 .that()
-                .resideInAPackage(getPackage("coordinator"))
+                .resideInAnyPackage(getPackage("coordinator"), getPackage("control"), getPackage("planner"))
                 .should()
-                .dependOnClassesThat(JavaClass.Predicates.resideInAPackage(getPackage("worker"))
-                        .and(JavaClass.Predicates.resideOutsideOfPackage(getPackage("worker.protocol"))))
+                .dependOnClassesThat()
+                .resideInAnyPackage(getPackage("worker"), getPackage("execution"))
                 .check(CLASSES);
     }
 

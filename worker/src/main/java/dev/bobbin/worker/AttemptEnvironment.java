@@ -1,5 +1,6 @@
 package dev.bobbin.worker;
 
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
@@ -12,7 +13,6 @@ import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
 import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.spi.registry.Catalogs;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package dev.bobbin.worker;
 
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.plan.stage.PlanningLimits;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package dev.bobbin.worker;
 
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerControlMessage.AnnounceLeader;
+import dev.bobbin.control.WorkerControlMessage.Command;
 import dev.bobbin.rpc.Incoming;
 import dev.bobbin.rpc.MessageHandler;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerControlMessage.AnnounceLeader;
-import dev.bobbin.worker.protocol.WorkerControlMessage.Command;
 
 /** Passes the commands of one coordinator to the worker, with the log ID that it last announced. One event loop calls it. */
 final class CommandHandler implements MessageHandler<WorkerControlMessage> {

@@ -1,7 +1,7 @@
 package dev.bobbin.worker;
 
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerInfo;
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.bobbin.worker;
 
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.spi.registry.Catalogs;
-import dev.bobbin.worker.protocol.WorkerInfo;
 
 /** The resources that all attempts on a worker share. */
 record WorkerContext(

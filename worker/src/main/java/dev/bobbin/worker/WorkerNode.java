@@ -2,6 +2,8 @@ package dev.bobbin.worker;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.http.HttpServer;
@@ -10,8 +12,6 @@ import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spool.client.SpoolClient;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

@@ -2,6 +2,9 @@ package dev.bobbin.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.control.StageDescriptor;
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
@@ -10,9 +13,6 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.StageOutput;
-import dev.bobbin.worker.protocol.StageDescriptor;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

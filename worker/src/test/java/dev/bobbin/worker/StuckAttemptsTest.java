@@ -2,6 +2,12 @@ package dev.bobbin.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.control.StageDescriptor;
+import dev.bobbin.control.WorkerControlMessage.AnnounceLeader;
+import dev.bobbin.control.WorkerControlMessage.CancelAttempts;
+import dev.bobbin.control.WorkerControlMessage.DefineStage;
+import dev.bobbin.control.WorkerControlMessage.StartAttempt;
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
@@ -14,12 +20,6 @@ import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.client.SpoolClient;
-import dev.bobbin.worker.protocol.StageDescriptor;
-import dev.bobbin.worker.protocol.WorkerControlMessage.AnnounceLeader;
-import dev.bobbin.worker.protocol.WorkerControlMessage.CancelAttempts;
-import dev.bobbin.worker.protocol.WorkerControlMessage.DefineStage;
-import dev.bobbin.worker.protocol.WorkerControlMessage.StartAttempt;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.node;
 
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.leader.Coordinator;
 import dev.bobbin.rpc.Connection;
@@ -7,7 +8,6 @@ import dev.bobbin.rpc.Incoming;
 import dev.bobbin.rpc.MessageHandler;
 import dev.bobbin.rpc.Service;
 import dev.bobbin.spool.SpoolControlMessage;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.concurrent.Executor;
 
 /** Moves the events of worker and spool node connections to the scheduler thread. */

@@ -1,10 +1,10 @@
 package dev.bobbin.coordinator.state;
 
+import dev.bobbin.control.AttemptStatistics;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.id.AttemptId;
-import dev.bobbin.worker.protocol.AttemptStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that has ended. */

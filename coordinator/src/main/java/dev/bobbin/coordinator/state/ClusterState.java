@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.state;
 
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.coordinator.state.LogRecord.AttemptEnded;
 import dev.bobbin.coordinator.state.LogRecord.Barrier;
 import dev.bobbin.coordinator.state.LogRecord.ChangeCleanedUp;
@@ -48,7 +49,6 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.coordinator.api.QueryResult;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
@@ -9,7 +10,6 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

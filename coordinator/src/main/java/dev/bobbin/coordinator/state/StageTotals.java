@@ -1,7 +1,7 @@
 package dev.bobbin.coordinator.state;
 
+import dev.bobbin.control.AttemptStatistics;
 import dev.bobbin.coordinator.api.AttemptState;
-import dev.bobbin.worker.protocol.AttemptStatistics;
 
 /**
  * Sums over the ended attempts of a stage. Rows and bytes count each task's first saved output only.

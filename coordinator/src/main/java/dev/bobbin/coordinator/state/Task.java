@@ -1,10 +1,10 @@
 package dev.bobbin.coordinator.state;
 
 import com.google.common.collect.ImmutableList;
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.spool.SavedObject;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

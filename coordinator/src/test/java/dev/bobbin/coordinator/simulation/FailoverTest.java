@@ -2,6 +2,8 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.coordinator.TestSupport;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.coordinator.api.AttemptStatus;
@@ -10,8 +12,6 @@ import dev.bobbin.coordinator.scheduler.leader.Coordinator;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,8 @@
 package dev.bobbin.coordinator.simulation;
 
 import com.google.common.collect.Comparators;
+import dev.bobbin.control.StageDescriptor;
+import dev.bobbin.control.WorkerControlMessage.StartAttempt;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.coordinator.api.QueryState;
 import dev.bobbin.coordinator.api.QueryStatus;
@@ -16,8 +18,6 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.StageDescriptor;
-import dev.bobbin.worker.protocol.WorkerControlMessage.StartAttempt;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

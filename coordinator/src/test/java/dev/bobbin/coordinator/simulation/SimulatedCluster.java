@@ -2,6 +2,8 @@ package dev.bobbin.coordinator.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.bobbin.control.StageDescriptor;
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.api.ClusterStatus;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.api.QueryDetails;
@@ -14,8 +16,6 @@ import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.StageDescriptor;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;

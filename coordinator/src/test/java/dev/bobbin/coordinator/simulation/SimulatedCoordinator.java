@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.simulation;
 
 import com.google.common.base.Throwables;
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.api.NodeStatus;
 import dev.bobbin.coordinator.scheduler.Connectivity;
 import dev.bobbin.coordinator.scheduler.Environment;
@@ -17,7 +18,6 @@ import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.rpc.RpcErrorCode;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
@@ -9,7 +10,6 @@ import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpaceLimits;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.control.AttemptStatistics;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.coordinator.state.LogRecord.DrainChanged;
 import dev.bobbin.coordinator.state.LogRecord.LeaderElected;
@@ -22,7 +23,6 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.AttemptStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

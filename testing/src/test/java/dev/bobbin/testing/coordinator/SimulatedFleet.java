@@ -2,6 +2,12 @@ package dev.bobbin.testing.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.bobbin.control.AttemptProgress;
+import dev.bobbin.control.AttemptStatistics;
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerControlMessage.AttemptResult;
+import dev.bobbin.control.WorkerControlMessage.StartAttempt;
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.id.AttemptId;
@@ -17,12 +23,6 @@ import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.client.InlineCopy;
-import dev.bobbin.worker.protocol.AttemptProgress;
-import dev.bobbin.worker.protocol.AttemptStatistics;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerControlMessage.AttemptResult;
-import dev.bobbin.worker.protocol.WorkerControlMessage.StartAttempt;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

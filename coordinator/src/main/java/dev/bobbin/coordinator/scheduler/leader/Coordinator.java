@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.leader;
 
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.api.ClusterStatus;
 import dev.bobbin.coordinator.api.NotLeaderException;
 import dev.bobbin.coordinator.scheduler.CatalogChanges;
@@ -17,7 +18,6 @@ import dev.bobbin.coordinator.state.LogEntry;
 import dev.bobbin.coordinator.state.LogRecord.ClockStepped;
 import dev.bobbin.coordinator.state.LogRecord.LeaderElected;
 import dev.bobbin.spool.SpoolControlMessage;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;

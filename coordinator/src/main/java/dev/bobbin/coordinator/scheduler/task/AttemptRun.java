@@ -1,5 +1,7 @@
 package dev.bobbin.coordinator.scheduler.task;
 
+import dev.bobbin.control.AttemptProgress;
+import dev.bobbin.control.AttemptStatistics;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.coordinator.api.AttemptStatus;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
@@ -13,8 +15,6 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.AttemptProgress;
-import dev.bobbin.worker.protocol.AttemptStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,15 +1,15 @@
 package dev.bobbin.coordinator.scheduler.task;
 
 import com.google.common.collect.Maps;
+import dev.bobbin.control.SavedObjectColumns;
+import dev.bobbin.control.StageDescriptor;
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.spool.SavedObject;
-import dev.bobbin.worker.protocol.SavedObjectColumns;
-import dev.bobbin.worker.protocol.StageDescriptor;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

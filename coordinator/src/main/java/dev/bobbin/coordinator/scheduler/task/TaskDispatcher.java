@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.scheduler.task;
 
 import com.google.common.collect.Iterables;
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
@@ -11,7 +12,6 @@ import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.task;
 
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.coordinator.api.AttemptStatus;
 import dev.bobbin.coordinator.scheduler.capacity.SpaceShortages;
@@ -14,7 +15,6 @@ import dev.bobbin.coordinator.state.AttemptSummary;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.spool.SavedObject;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
 import java.util.List;
 import java.util.function.Consumer;
 

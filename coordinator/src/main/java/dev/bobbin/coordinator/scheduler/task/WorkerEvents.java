@@ -1,5 +1,9 @@
 package dev.bobbin.coordinator.scheduler.task;
 
+import dev.bobbin.control.AttemptProgress;
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerControlMessage.AttemptResult;
+import dev.bobbin.control.WorkerControlMessage.Register;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
@@ -10,10 +14,6 @@ import dev.bobbin.coordinator.scheduler.worker.WorkerListener;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
-import dev.bobbin.worker.protocol.AttemptProgress;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerControlMessage.AttemptResult;
-import dev.bobbin.worker.protocol.WorkerControlMessage.Register;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -2,10 +2,10 @@ package dev.bobbin.coordinator.scheduler.worker;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.term.StateMachine;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -1,9 +1,9 @@
 package dev.bobbin.coordinator.scheduler.worker;
 
+import dev.bobbin.control.AttemptProgress;
+import dev.bobbin.control.WorkerControlMessage.AttemptResult;
+import dev.bobbin.control.WorkerControlMessage.Register;
 import dev.bobbin.core.id.AttemptId;
-import dev.bobbin.worker.protocol.AttemptProgress;
-import dev.bobbin.worker.protocol.WorkerControlMessage.AttemptResult;
-import dev.bobbin.worker.protocol.WorkerControlMessage.Register;
 import java.util.Set;
 
 /** Receives what workers report about their attempts, and the changes of their liveness. */

@@ -1,18 +1,18 @@
 package dev.bobbin.coordinator.scheduler.worker;
 
+import dev.bobbin.control.AttemptProgress;
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerControlMessage.AttemptResult;
+import dev.bobbin.control.WorkerControlMessage.AttemptStarted;
+import dev.bobbin.control.WorkerControlMessage.Heartbeat;
+import dev.bobbin.control.WorkerControlMessage.Register;
+import dev.bobbin.control.WorkerControlMessage.Report;
 import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.LogRecord.WorkerForgotten;
 import dev.bobbin.coordinator.state.LogRecord.WorkerJoined;
 import dev.bobbin.coordinator.state.LogRecord.WorkerLeft;
 import dev.bobbin.core.id.AttemptId;
-import dev.bobbin.worker.protocol.AttemptProgress;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerControlMessage.AttemptResult;
-import dev.bobbin.worker.protocol.WorkerControlMessage.AttemptStarted;
-import dev.bobbin.worker.protocol.WorkerControlMessage.Heartbeat;
-import dev.bobbin.worker.protocol.WorkerControlMessage.Register;
-import dev.bobbin.worker.protocol.WorkerControlMessage.Report;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

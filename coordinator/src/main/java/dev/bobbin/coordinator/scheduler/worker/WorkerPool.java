@@ -2,13 +2,13 @@ package dev.bobbin.coordinator.scheduler.worker;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.bobbin.control.WorkerControlMessage;
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.term.Quarantine;
 import dev.bobbin.plan.stage.PlanningLimits;
-import dev.bobbin.worker.protocol.WorkerControlMessage;
-import dev.bobbin.worker.protocol.WorkerInfo;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;

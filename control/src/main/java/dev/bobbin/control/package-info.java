@@ -1,2 +1,2 @@
 /** The messages between workers and coordinators. A coordinator uses no other part of this module. */
-package dev.bobbin.worker.protocol;
+package dev.bobbin.control;

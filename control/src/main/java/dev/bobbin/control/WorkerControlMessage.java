@@ -1,4 +1,4 @@
-package dev.bobbin.worker.protocol;
+package dev.bobbin.control;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.bobbin.core.error.Failure;

@@ -1,4 +1,4 @@
-package dev.bobbin.worker.protocol;
+package dev.bobbin.control;
 
 /**
  * A worker's identity and size.

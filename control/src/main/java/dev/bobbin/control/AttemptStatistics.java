@@ -1,4 +1,4 @@
-package dev.bobbin.worker.protocol;
+package dev.bobbin.control;
 
 import dev.bobbin.core.statistics.OperatorStatistics;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.bobbin.worker.protocol;
+package dev.bobbin.control;
 
 import dev.bobbin.spool.AttemptIdColumns;
 import dev.bobbin.spool.SavedObject;

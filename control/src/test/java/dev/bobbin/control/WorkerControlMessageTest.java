@@ -1,15 +1,15 @@
-package dev.bobbin.worker.protocol;
+package dev.bobbin.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.control.WorkerControlMessage.AttemptFailed;
+import dev.bobbin.control.WorkerControlMessage.Register;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.serialization.RecordCodec;
-import dev.bobbin.worker.protocol.WorkerControlMessage.AttemptFailed;
-import dev.bobbin.worker.protocol.WorkerControlMessage.Register;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
