@@ -8,6 +8,7 @@
 
   <modules>
     <module>test-support</module>
+    <module>test-object-store</module>
     <module>core</module>
     <module>plan</module>
     <module>rpc</module>

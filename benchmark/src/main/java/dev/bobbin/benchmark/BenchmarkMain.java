@@ -1,6 +1,7 @@
 package dev.bobbin.benchmark;
 
 import dev.bobbin.benchmark.data.GenerateCommand;
+import dev.bobbin.benchmark.data.ServeObjectsCommand;
 import dev.bobbin.benchmark.promise.CheckPromisesCommand;
 import dev.bobbin.benchmark.run.ExchangeBytesCommand;
 import dev.bobbin.benchmark.run.ExportCommand;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
         description = "Write benchmark data, and time and check query suites.",
         subcommands = {
             GenerateCommand.class,
+            ServeObjectsCommand.class,
             RunCommand.class,
             LatencyCommand.class,
             ExportCommand.class,
