@@ -1,15 +1,21 @@
-# A mount point that no coordinator had seen mounted became a new warehouse (partly open)
+# A mount point that no coordinator had seen mounted became a new warehouse
 
 - **Found by:** The developer of [unmounted-coordinator-forks-catalog](unmounted-coordinator-forks-catalog.md).
 - **Symptom:** With empty data directories and no mount on any coordinator, writes were confirmed into the mount point.
-- **Cause:** An empty mount point equals the empty directory of a new warehouse.
-- **Fix:** While a catalog does not exist, a coordinator refuses it if `/etc/fstab` or a mount unit in `/etc/systemd/system` declares a file
-  system at or above its path that is not mounted.
-- **Why the rest has no fix:** A mount that a script or a person makes later leaves nothing to read beforehand. The two calls of
-  `UnseenWarehouseTest` have equal settings, an empty data directory, an empty location and no peer, and the first, which is the documented
-  set-up, must succeed.
-- **Failed attempts:** The first fix missed a mount point that `/etc/fstab` names through a symbolic link, all entries of a file with a
-  comment that is not UTF-8, and mount units. Rejected: a command that initializes a warehouse. Every set-up that follows the manual of
-  0.2.0 would fail, and a provisioning script that runs the command would initialize the mount point too.
-- **Cost:** A stale entry or unit prevents a new catalog below it. The error names its file.
-- **Test:** `DeclaredMountsTest`, `CatalogMountsTest`; `UnseenWarehouseTest` is expected to fail.
+- **Cause:** An empty mount point equals the empty directory of a new warehouse, and nodes created warehouses by themselves.
+- **Fix:** `bobbin warehouse create` stores a random ID in the warehouse and in the configuration. A coordinator compares the two before each
+  use of the catalog, and a worker before each split and each writer. The command also creates the first log entry or the SQLite file, so
+  that their absence is always damage.
+
+| Option | Result |
+|---|---|
+| Each coordinator remembers the catalog's identity, and compares it with its peers' (0.3.0) | Blind when all start empty. Deleted. |
+| Read `/etc/fstab` and mount units (0.3.0) | Needed three corrections, and a mount that a script makes leaves nothing to read. Deleted. |
+| A marker file without a key in the configuration | A provisioning script that runs the command on each machine would mark the mount points too. With the key, a repetition only checks. |
+| One ID file for a SQLite database | Two catalogs of one database can have locations with different IDs, so the file is named after the catalog. |
+| An ID for `files` roots and REST catalogs | Bobbin may not write to the first, and does not know the root of the second. They keep the comparison of one directory between coordinators. |
+
+- **Wrong guess:** 0.3.0 rejected such a command because existing set-ups would fail. One upgrade step is the whole price.
+- **Cost:** One read of a 37-byte file for each catalog call and each split. The first `up` in a state directory is itself the creation, so
+  it accepts an empty mount point; later ones do not.
+- **Test:** `WarehousePathTest`, `SharedStorageTest`, `CreateWarehouseCommandTest`, `LocalWarehousesTest` and `WarehouseMountIT`.

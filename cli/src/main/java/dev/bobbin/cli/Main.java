@@ -19,6 +19,7 @@ import dev.bobbin.cli.node.NodeCommand;
 import dev.bobbin.cli.node.RecoverCoordinatorCommand;
 import dev.bobbin.cli.sql.SqlCommand;
 import dev.bobbin.cli.support.CommandLines;
+import dev.bobbin.cli.warehouse.WarehouseCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Option;
             GenerateConfigCommand.class,
             ConfigurationReferenceCommand.class,
             RecoverCoordinatorCommand.class,
+            WarehouseCommand.class,
             BackUpCatalogCommand.class,
             GatewaySupervisor.class
         })

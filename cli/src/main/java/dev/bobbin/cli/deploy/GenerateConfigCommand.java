@@ -2,8 +2,10 @@ package dev.bobbin.cli.deploy;
 
 import com.google.common.net.InetAddresses;
 import dev.bobbin.cli.node.ConfigurationFiles;
+import dev.bobbin.cli.node.PropertyOptions;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.cli.support.CommandException;
+import dev.bobbin.cli.warehouse.CreateWarehouseCommand;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.gateway.config.GatewayConfig;
@@ -11,6 +13,8 @@ import dev.bobbin.worker.WorkerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -49,6 +53,12 @@ public final class GenerateConfigCommand implements Callable<Integer> {
             description = "The parent of each role's data directory (default: /var/lib/bobbin).")
     Path dataRoot = Path.of("/var/lib/bobbin");
 
+    @Option(
+            names = "--catalogs",
+            paramLabel = "FILE",
+            description = "A properties file with the catalogs, for which to run warehouse create.")
+    List<Path> catalogFiles = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         if (basePort < 1 || basePort > MAX_BASE_PORT) {
@@ -56,6 +66,7 @@ public final class GenerateConfigCommand implements Callable<Integer> {
                     "Invalid value %d for --port: expected 1 to %d".formatted(basePort, MAX_BASE_PORT));
         }
         Topology topology = HostList.parse(Files.readAllLines(hostsFile), basePort);
+        CreateWarehouseCommand.createWarehouses(PropertyOptions.ofFiles(catalogFiles));
         for (NodeSpec node : topology.nodes()) {
             Map<String, String> properties =
                     topology.createProperties(node, dataRoot.resolve(node.role().toString()));

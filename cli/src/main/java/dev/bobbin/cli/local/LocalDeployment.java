@@ -60,8 +60,10 @@ public final class LocalDeployment {
 
     /** Starts every node and returns when queries can run. After a failure or an interrupt no process is left. */
     public static LocalDeployment start(Path stateDirectory, DeploymentOptions options) throws IOException {
-        Map<String, String> sharedProperties = options.createSharedProperties(
-                new StateDirectory(stateDirectory.toAbsolutePath().normalize()).getWarehouseDirectory());
+        // Tables store their paths, so the warehouse keeps the spelling with symbolic links.
+        StateDirectory namedDirectory =
+                new StateDirectory(stateDirectory.toAbsolutePath().normalize());
+        Map<String, String> sharedProperties = options.createSharedProperties(namedDirectory.getWarehouseDirectory());
         StateDirectory directory =
                 new StateDirectory(Files.createDirectories(stateDirectory).toRealPath());
         try (FileChannel lock = FileChannel.open(directory.root().resolve("lock"), CREATE, WRITE)) {
@@ -75,6 +77,7 @@ public final class LocalDeployment {
                 throw new CommandException("Cannot listen on %s:%d: the port is in use; choose another with --port"
                         .formatted(bindAddress, options.port));
             }
+            LocalWarehouses.addWarehouseIds(namedDirectory, sharedProperties);
             LocalDeployment deployment = new LocalDeployment(directory, options.createTopology());
             directory.prepare(deployment.topology, sharedProperties);
             deployment.startOrStop();

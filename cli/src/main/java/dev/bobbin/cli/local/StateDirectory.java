@@ -59,7 +59,7 @@ record StateDirectory(Path root) {
     void prepare(Topology topology, Map<String, String> sharedProperties) throws IOException {
         Files.writeString(
                 getTopologyFile(), Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(topology));
-        for (Path directory : List.of(getWarehouseDirectory(), getSupervisorDirectory(), getNodesDirectory())) {
+        for (Path directory : List.of(getSupervisorDirectory(), getNodesDirectory())) {
             PrivateDirectories.createDirectory(directory);
         }
         Path classPathFile = copyCode();

@@ -1,7 +1,10 @@
 package dev.bobbin.cli.node;
 
 import dev.bobbin.cli.warmup.WarmUp;
+import dev.bobbin.connectors.iceberg.config.IcebergConnector;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.worker.WorkerNode;
 import java.io.IOException;
@@ -42,6 +45,9 @@ public final class NodeCommand implements Callable<Integer> {
             JvmOptions.create(role, configuration).forEach(System.out::println);
             return ExitCode.OK;
         }
+        if (role == Role.COORDINATOR || role == Role.WORKER) {
+            checkWarehouseIds(configuration);
+        }
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
         Thread.setDefaultUncaughtExceptionHandler((thread, e) -> log.error("Thread {} ended", thread.getName(), e));
         String nodeId = configuration.get(NodeConfig.ID);
@@ -59,6 +65,17 @@ public final class NodeCommand implements Callable<Integer> {
         startWarmUp(node, configuration);
         Thread.sleep(Long.MAX_VALUE);
         return ExitCode.OK;
+    }
+
+    /** The node starts without the warehouse itself, which may be mounted later. */
+    private static void checkWarehouseIds(Configuration configuration) {
+        for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(configuration)) {
+            if (warehouse.configuredId() == null) {
+                throw new ConfigurationException(
+                        "Missing configuration key %s. Run bobbin warehouse create once, on a machine that has the warehouse; existing tables stay"
+                                .formatted(warehouse.keyName()));
+            }
+        }
     }
 
     private void startWarmUp(AutoCloseable node, Configuration configuration) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options that give configuration properties. */
@@ -23,6 +24,12 @@ public final class PropertyOptions {
             description = "A property, which overrides the files. Repeatable.")
     Map<String, String> overrides = new LinkedHashMap<>();
 
+    public static PropertyOptions ofFiles(List<Path> files) {
+        PropertyOptions options = new PropertyOptions();
+        options.files.addAll(files);
+        return options;
+    }
+
     /** Returns the merged and validated properties. */
     public Configuration load() {
         Map<String, String> properties = new HashMap<>();
@@ -31,5 +38,12 @@ public final class PropertyOptions {
         Configuration configuration = Configuration.of(properties);
         ConfigurationSchema.validate(configuration);
         return configuration;
+    }
+
+    /** Returns the last file that sets {@code key}. */
+    public Optional<Path> findFile(String key) {
+        return files.reversed().stream()
+                .filter(file -> ConfigurationFiles.read(file).properties().containsKey(key))
+                .findFirst();
     }
 }

@@ -1,6 +1,8 @@
 package dev.bobbin.connectors.iceberg;
 
 import com.google.common.collect.Lists;
+import dev.bobbin.connectors.iceberg.config.IcebergConnector;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
@@ -53,10 +55,20 @@ public record Lakehouse(WritableCatalog catalog) {
 
     /** @param properties without the prefix {@code catalog.<name>.} */
     public static Lakehouse connect(Map<String, String> properties) {
-        Map<String, String> keys = properties.entrySet().stream()
-                .collect(Collectors.toMap(entry -> "catalog.lake." + entry.getKey(), Map.Entry::getValue));
-        return new Lakehouse(
-                (WritableCatalog) CatalogLoader.load(Configuration.of(keys)).getCatalog("lake"));
+        return new Lakehouse((WritableCatalog)
+                CatalogLoader.load(toConfiguration(properties)).getCatalog("lake"));
+    }
+
+    /** Adds the ID to {@code properties}, if the catalog needs one. */
+    public static void createWarehouse(Map<String, String> properties) throws IOException {
+        for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(toConfiguration(properties))) {
+            properties.put("warehouse-id", warehouse.createWarehouse());
+        }
+    }
+
+    private static Configuration toConfiguration(Map<String, String> properties) {
+        return Configuration.of(properties.entrySet().stream()
+                .collect(Collectors.toMap(entry -> "catalog.lake." + entry.getKey(), Map.Entry::getValue)));
     }
 
     public static String createKey() {

@@ -1,2 +1,2 @@
-/** Checks that the coordinators see the same files of each catalog. */
+/** Checks that the coordinators see the same files in directories that have no warehouse ID. */
 package dev.bobbin.coordinator.mount;

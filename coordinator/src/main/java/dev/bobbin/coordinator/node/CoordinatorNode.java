@@ -90,7 +90,6 @@ public final class CoordinatorNode implements AutoCloseable {
         service.complete(coordinator.getQueryService());
 
         coordinator.start(mounts.getService());
-        mounts.startPolling();
         ClientServer clientServer = ClientServer.start(configuration, coordinator.getQueryService(), registry);
         resources.register(clientServer::close);
         planning.startWarmUp();

@@ -27,12 +27,6 @@ class WarehouseMountIT {
             executeSql(cluster, "CREATE SCHEMA iceberg.s");
             executeSql(cluster, "CREATE TABLE iceberg.s.t AS SELECT 1 AS x");
             List<LocalNode> coordinators = cluster.getNodes(Role.COORDINATOR);
-            ProcessCluster.waitUntil(
-                    "all coordinators know the catalog",
-                    () -> coordinators.stream()
-                            .map(node -> node.getDataDirectory().resolve("catalog-identity-iceberg"))
-                            .allMatch(file -> file.toFile().length() > 0));
-
             cluster.kill(coordinators);
             Path warehouse = directory.resolve("warehouse");
             Path unmounted = Files.move(warehouse, directory.resolve("unmounted"));
@@ -41,7 +35,7 @@ class WarehouseMountIT {
             cluster.awaitLeader(FIRST_CLUSTER);
 
             for (String sql : List.of("SHOW SCHEMAS FROM iceberg", "CREATE SCHEMA IF NOT EXISTS iceberg.s")) {
-                assertThatThrownBy(() -> executeSql(cluster, sql)).hasMessageContaining("finds no catalog at");
+                assertThatThrownBy(() -> executeSql(cluster, sql)).hasMessageContaining("does not see the warehouse");
             }
             Files.delete(warehouse);
             Files.move(unmounted, warehouse);

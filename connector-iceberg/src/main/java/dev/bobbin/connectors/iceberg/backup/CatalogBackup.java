@@ -8,6 +8,7 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.io.FileSync;
 import dev.bobbin.filesystem.FileStorage;
@@ -32,7 +33,8 @@ import java.util.stream.Stream;
  * Copies a catalog as of one moment, without holding up its writers or their deletions. Each round reads the catalog and copies
  * the files that it refers to and that no earlier round has copied. If one was deleted in between, another round follows.
  */
-public record CatalogBackup(PointerStore store, FileStorage storage, Warehouse warehouse, CatalogCalls calls) {
+public record CatalogBackup(
+        PointerStore store, FileStorage storage, Warehouse warehouse, WarehouseIdentity identity, CatalogCalls calls) {
     private static final int MAX_ROUND_COUNT = 100;
 
     /**
@@ -105,6 +107,7 @@ public record CatalogBackup(PointerStore store, FileStorage storage, Warehouse w
         storage.cleanDirectory(
                 directory.toString(), files.stream().map(Path::toString).collect(Collectors.toSet()));
         checkpoint.writer().accept(Files.createDirectories(directory));
+        identity.copyIdFile(directory);
         warehouse.recordOrigin(directory);
         new RelationCopier(storage, warehouse, directory).copyOriginMarkers();
         Path external = directory.resolve(RelationCopier.EXTERNAL_DIRECTORY);

@@ -11,6 +11,7 @@ import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.connectors.iceberg.scan.IcebergSplit;
 import dev.bobbin.connectors.iceberg.scan.SnapshotDescriptor;
@@ -53,15 +54,25 @@ public class IcebergCatalog implements Catalog {
     protected final Supplier<Metastore> metastore;
     protected final FileStorage storage;
     protected final SplitReader reader;
+    protected final WarehouseIdentity identity;
     private final FooterCache footers;
 
     private final Cache<SnapshotKey, IcebergSnapshot> snapshots = MetadataCaches.create(IcebergSnapshot::getMetadata);
 
     /** Connects on first use, so that a worker never does and a node can start while the catalog is down. */
     protected IcebergCatalog(
-            CatalogCalls calls, Supplier<Metastore> metastore, FileStorage storage, FooterCache footers) {
+            CatalogCalls calls,
+            Supplier<Metastore> metastore,
+            FileStorage storage,
+            FooterCache footers,
+            WarehouseIdentity identity) {
+        this.identity = identity;
         this.calls = calls;
-        this.metastore = Suppliers.memoize(metastore::get);
+        Supplier<Metastore> connected = Suppliers.memoize(metastore::get);
+        this.metastore = () -> {
+            identity.checkCatalog();
+            return connected.get();
+        };
         this.storage = storage;
         this.footers = footers;
 
@@ -216,6 +227,7 @@ public class IcebergCatalog implements Catalog {
 
     @Override
     public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
+        identity.checkDirectory();
         return reader.openSplit(
                 RecordCodec.decode(table.payload(), SnapshotDescriptor.class),
                 RecordCodec.decode(split.payload(), IcebergSplit.class),

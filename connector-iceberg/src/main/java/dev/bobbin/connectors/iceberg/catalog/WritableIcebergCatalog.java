@@ -33,6 +33,7 @@ import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.connectors.iceberg.schema.IcebergViews;
 import dev.bobbin.connectors.iceberg.schema.PartitionFields;
@@ -87,17 +88,16 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     private final WriteVisibility visibility;
     private final Supplier<List<WritableIcebergCatalog>> peerCatalogs;
 
-    /** @param root the catalog's configured location, if it has one */
     public WritableIcebergCatalog(
             CatalogCalls calls,
             Supplier<Metastore> metastore,
             FileStorage storage,
             FooterCache footers,
-            @Nullable String root,
+            WarehouseIdentity identity,
             MountChecks mountChecks,
             Supplier<List<WritableIcebergCatalog>> peerCatalogs) {
-        super(calls, metastore, storage, footers);
-        visibility = new WriteVisibility(storage, root, mountChecks);
+        super(calls, metastore, storage, footers, identity);
+        visibility = new WriteVisibility(storage, identity, mountChecks);
         this.peerCatalogs = peerCatalogs;
     }
 
@@ -382,7 +382,6 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public ChangeHandle beginCreateView(String key, String schema, String name, View view, SaveMode mode) {
         QualifiedName viewName = new QualifiedName(schema, name);
         calls.run("prepare view " + viewName, () -> metastore.get().checkViewsSupported());
-        visibility.createRootMarker();
         String metadataLocation = findViewMetadata(viewName)
                 .map(ViewMetadata::metadataFileLocation)
                 .orElse(null);
@@ -439,6 +438,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     @Override
     public TableWriter openWriter(ChangeHandle change, long memoryLimitBytes) {
         FileWrite write = (FileWrite) decodePayload(change).change();
+        identity.checkDirectory();
         visibility.checkMarker(write.directory());
         return write instanceof ChangeRows
                 ? new RowChangeWriter(storage, write.directory(), write.layout(), memoryLimitBytes)
@@ -447,6 +447,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
 
     @Override
     public CommitResult commit(ChangeHandle change, List<byte[]> files, CommitFence fence) {
+        identity.checkDirectory();
         Metastore connected = calls.call("connect", metastore);
         ChangePayload payload = decodePayload(change);
         Optional<BobbinException> error = switch (payload.change()) {

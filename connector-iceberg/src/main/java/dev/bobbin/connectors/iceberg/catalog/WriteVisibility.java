@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.connectors.iceberg.writer.WrittenFile;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileEntry;
@@ -14,25 +15,19 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the coordinator and the workers of a write see each other's files. One node cannot tell a shared file system from
  * its empty mount point.
  *
- * @param root the catalog's configured location, if it has one
+ * @param identity decides for the warehouse; a table outside it gets a directory that the coordinators have compared
  */
-record WriteVisibility(FileStorage storage, @Nullable String root, MountChecks mountChecks) {
-    private static final String MARKER_NAME = ".bobbin-mount-check";
+record WriteVisibility(FileStorage storage, WarehouseIdentity identity, MountChecks mountChecks) {
+    private static final String PROBE_PREFIX = ".bobbin-mount-check-";
 
     /** The coordinator calls this while it plans a write to {@code writeDirectory}. */
     void createMarker(String writeDirectory) {
         findMarker(writeDirectory).ifPresent(this::createSharedDirectory);
-    }
-
-    /** The coordinator calls this while it plans a new view, whose file it writes itself. */
-    void createRootMarker() {
-        Optional.ofNullable(root).flatMap(this::findRootMarker).ifPresent(this::createSharedDirectory);
     }
 
     boolean hasMarker(String writeDirectory) {
@@ -59,7 +54,7 @@ record WriteVisibility(FileStorage storage, @Nullable String root, MountChecks m
             parent = parent.resolve("..").normalize();
         }
         try {
-            Path probe = Files.createDirectory(parent.resolve(MARKER_NAME + "-" + UUID.randomUUID()));
+            Path probe = Files.createDirectory(parent.resolve(PROBE_PREFIX + UUID.randomUUID()));
             try {
                 mountChecks.checkVisible(probe);
             } finally {
@@ -95,24 +90,14 @@ record WriteVisibility(FileStorage storage, @Nullable String root, MountChecks m
     }
 
     /**
-     * Returns a directory on the file system of {@code writeDirectory} that no statement deletes. Outside the root, that is the
-     * parent of the table's directory, or the table's {@code write.data.path}.
+     * Returns a directory on the file system of {@code writeDirectory} that no statement deletes. That is the parent of
+     * the table's directory, or the table's {@code write.data.path}. A directory in the warehouse needs none.
      */
     private Optional<Path> findMarker(String writeDirectory) {
-        return findRootMarker(writeDirectory)
-                .or(() -> LocalStorage.findPath(writeDirectory)
-                        .map(Path::getParent)
-                        .map(data ->
-                                data.endsWith("data") ? data.resolve("../..").normalize() : data));
-    }
-
-    private Optional<Path> findRootMarker(String location) {
-        return Optional.ofNullable(root)
-                .flatMap(LocalStorage::findPath)
-                .filter(path -> LocalStorage.findPath(location)
-                                .filter(below -> below.startsWith(path))
-                                .isPresent()
-                        && Files.isWritable(path))
-                .map(path -> path.resolve(MARKER_NAME));
+        Path warehouse = identity.directory();
+        return LocalStorage.findPath(writeDirectory)
+                .filter(path -> warehouse == null || !path.startsWith(warehouse))
+                .map(Path::getParent)
+                .map(data -> data.endsWith("data") ? data.resolve("../..").normalize() : data);
     }
 }

@@ -10,9 +10,11 @@ import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.filesystem.OutageRetry;
 import dev.bobbin.filesystem.S3Storage;
 import dev.bobbin.filesystem.StorageConfig;
@@ -50,13 +52,37 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
         return List.of("iceberg-jdbc", "iceberg-rest").contains(config.getValue(CatalogConfig.TYPE));
     }
 
+    WarehouseIdentity getIdentity() {
+        String type = config.getValue(CatalogConfig.TYPE);
+        boolean hasLog = type.equals("iceberg");
+        boolean isJdbc = type.equals("iceberg-jdbc");
+        Path directory = Optional.ofNullable(hasLog || isJdbc ? findRoot() : null)
+                .flatMap(LocalStorage::findPath)
+                .orElse(null);
+        Path database = config.findValue(IcebergConfig.CATALOG_URI)
+                .filter(uri -> isJdbc && uri.startsWith(SQLITE_PREFIX))
+                .map(uri -> Path.of(uri.substring(SQLITE_PREFIX.length()).replaceAll("^file:|\\?.*", ""))
+                        .toAbsolutePath())
+                .orElse(null);
+        return new WarehouseIdentity(
+                config.name(),
+                config.getKeyName(IcebergConfig.WAREHOUSE_ID),
+                config.findValue(IcebergConfig.WAREHOUSE_ID).orElse(null),
+                directory,
+                database,
+                hasLog && directory != null);
+    }
+
     CatalogBackup createBackup() {
+        WarehouseIdentity identity = getIdentity();
+        identity.checkCatalogExists();
         return switch (config.getValue(CatalogConfig.TYPE)) {
             case "iceberg" ->
                 new CatalogBackup(
                         createDirectoryStore(),
                         StorageConfig.createStorage(config),
                         createWarehouse(StorageConfig.getRoot(config), true),
+                        identity,
                         createCalls(List.of()));
             case "iceberg-jdbc" -> {
                 CatalogCalls calls = createCalls(JDBC_SECRET_KEYS);
@@ -65,6 +91,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                         calls.call("connect", createJdbcConnector(storage, true)),
                         storage,
                         createWarehouse(findRoot(), false),
+                        identity,
                         calls);
             }
             default -> throw config.createError(CatalogConfig.TYPE, "iceberg or iceberg-jdbc for a backup");
@@ -84,9 +111,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                     StorageConfig.LOCATION,
                     "a directory; tables on S3 need a catalog of type iceberg-jdbc or iceberg-rest");
         }
-        Path path = Path.of(warehouse);
-        return new DirectoryPointerStore(
-                path, mountChecks.createCheck(config.name(), path, () -> DirectoryPointerStore.findIdentity(path)));
+        return new DirectoryPointerStore(Path.of(warehouse));
     }
 
     private WritableIcebergCatalog createDirectoryCatalog(
@@ -98,7 +123,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                 () -> new PointerMetastore(store, new StorageFileIo(storage), createWarehouse(warehouse, true)),
                 storage,
                 footers,
-                warehouse,
+                getIdentity(),
                 mountChecks,
                 peers);
     }
@@ -125,10 +150,8 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
         config.findValue(IcebergConfig.JDBC_PASSWORD).ifPresent(password -> properties.put("jdbc.password", password));
         String registeredName =
                 config.findValue(IcebergConfig.JDBC_CATALOG_NAME).orElse(config.name());
-        Runnable mountCheck = uri.startsWith(SQLITE_PREFIX) ? createSqliteCheck(uri) : () -> {};
         String root = findRoot();
         return () -> {
-            mountCheck.run();
             if (mustExist && !JdbcPointerStore.hasCatalog(registeredName, uri, properties)) {
                 throw new ConfigurationException("The database has no catalog '%s'; check %s and %s"
                         .formatted(
@@ -150,16 +173,9 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                         connector.get(), new StorageFileIo(storage), createWarehouse(warehouse, false)),
                 storage,
                 footers,
-                warehouse,
+                getIdentity(),
                 mountChecks,
                 peers);
-    }
-
-    /** The driver creates a missing database file. */
-    private Runnable createSqliteCheck(String uri) {
-        Path file = Path.of(uri.substring(SQLITE_PREFIX.length()).replaceAll("^file:|\\?.*", ""));
-        return mountChecks.createCheck(
-                config.name(), file, () -> file.toFile().length() > 0 ? Optional.of("sqlite") : Optional.empty());
     }
 
     private WritableIcebergCatalog createRestCatalog(
@@ -190,7 +206,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                 () -> new RestMetastore(config.name(), properties, new StorageFileIo(storage)),
                 storage,
                 footers,
-                null,
+                getIdentity(),
                 mountChecks,
                 peers);
     }

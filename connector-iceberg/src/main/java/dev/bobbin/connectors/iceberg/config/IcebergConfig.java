@@ -5,6 +5,10 @@ import java.util.List;
 
 /** The keys of an Iceberg catalog, besides those of its storage. */
 public final class IcebergConfig {
+    public static final ConfigKey<String> WAREHOUSE_ID = ConfigKey.ofString(
+            "catalog.<name>.warehouse-id",
+            null,
+            "ID that `bobbin warehouse create` has stored in the local location and beside the SQLite file of a catalog of type iceberg or iceberg-jdbc. Required for those.");
     public static final ConfigKey<String> CATALOG_URI =
             ConfigKey.ofString("catalog.<name>.uri", null, "JDBC or HTTP URL of an Iceberg catalog.");
     public static final ConfigKey<String> JDBC_CATALOG_NAME = ConfigKey.ofString(
@@ -21,7 +25,7 @@ public final class IcebergConfig {
             ConfigKey.ofString("catalog.<name>.rest.token", null, "Bearer token for a REST catalog.");
 
     static final List<ConfigKey<?>> KEYS =
-            List.of(CATALOG_URI, JDBC_CATALOG_NAME, JDBC_USER, JDBC_PASSWORD, REST_WAREHOUSE, REST_TOKEN);
+            List.of(WAREHOUSE_ID, CATALOG_URI, JDBC_CATALOG_NAME, JDBC_USER, JDBC_PASSWORD, REST_WAREHOUSE, REST_TOKEN);
 
     private IcebergConfig() {}
 }

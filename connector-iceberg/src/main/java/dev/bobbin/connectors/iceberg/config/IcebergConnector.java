@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.config;
 
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
@@ -58,17 +59,20 @@ public final class IcebergConnector implements Connector {
         return Map.copyOf(catalogs);
     }
 
+    /** Returns the identities of the catalogs that need a warehouse ID. */
+    public static List<WarehouseIdentity> listWarehouses(Configuration configuration) {
+        return CatalogLoader.findCatalogNames(configuration).stream()
+                .map(name ->
+                        new CatalogSettings(new CatalogConfig(name, configuration), MountChecks.NONE).getIdentity())
+                .filter(identity -> !identity.listIdFiles().isEmpty())
+                .toList();
+    }
+
     /** The backup refuses a catalog that does not exist yet, which is how an empty mount point looks. */
     public static CatalogBackup createBackup(Configuration configuration, String name) {
         if (!CatalogLoader.findCatalogNames(configuration).contains(name)) {
             throw new ConfigurationException("The configuration has no catalog '%s'".formatted(name));
         }
-        MountChecks existenceChecks = (_, path, identityReader) -> () -> {
-            if (identityReader.get().isEmpty()) {
-                throw new ConfigurationException(
-                        "Catalog '%s' does not exist at %s; check that it is mounted".formatted(name, path));
-            }
-        };
-        return new CatalogSettings(new CatalogConfig(name, configuration), existenceChecks).createBackup();
+        return new CatalogSettings(new CatalogConfig(name, configuration), MountChecks.NONE).createBackup();
     }
 }

@@ -177,7 +177,7 @@ final class CatalogLog {
                 .orElse(0);
     }
 
-    private Path getPath(long number) {
+    Path getPath(long number) {
         return directory.resolve(String.format(Locale.ROOT, "%010d.json", number));
     }
 }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** The state that results from replaying a {@link CatalogLog}. */
 public final class DirectoryPointerStore implements PointerStore {
     private final CatalogLog log;
-    private final Runnable mountCheck;
 
     @GuardedBy("this")
     private final Set<String> schemas = new HashSet<>();
@@ -36,15 +35,8 @@ public final class DirectoryPointerStore implements PointerStore {
     @GuardedBy("this")
     private @Nullable Entry lastEntry;
 
-    /** @param mountCheck runs before the log is read from its start, and throws if {@code warehouse} is not the shared one */
-    public DirectoryPointerStore(Path warehouse, Runnable mountCheck) {
+    public DirectoryPointerStore(Path warehouse) {
         log = new CatalogLog(warehouse);
-        this.mountCheck = mountCheck;
-    }
-
-    /** Returns the random key of the first entry, which identifies the warehouse and all of its backups. */
-    public static Optional<String> findIdentity(Path warehouse) {
-        return new CatalogLog(warehouse).findEntry(0).map(Entry::key);
     }
 
     @Override
@@ -172,9 +164,6 @@ public final class DirectoryPointerStore implements PointerStore {
             outcomes.clear();
             entryCount = 0;
             lastEntry = null;
-        }
-        if (entryCount == 0) {
-            mountCheck.run();
         }
         for (Entry entry : log.readEntries(entryCount)) {
             if (!isApplicable(entry)) {

@@ -196,7 +196,6 @@ public final class PointerMetastore implements Metastore {
     /** The key makes the directory unique, so a dropped or renamed table never shares it with a later one. */
     @Override
     public String chooseLocation(String key, QualifiedName name, Schema schema) {
-        warehouse.checkMounted(store);
         return "%s/%s/%s-%s"
                 .formatted(warehouse.getRoot(), toDirectoryName(name.schema()), toDirectoryName(name.name()), key);
     }
@@ -219,7 +218,6 @@ public final class PointerMetastore implements Metastore {
                     "This JDBC catalog has schema version V0, which cannot store views. In its database, run ALTER TABLE iceberg_tables ADD COLUMN iceberg_type VARCHAR(5)");
         }
         var _ = warehouse.getRoot();
-        warehouse.checkMounted(store);
     }
 
     @Override

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.jspecify.annotations.Nullable;
@@ -76,20 +75,6 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
                     "Metadata file " + metadataLocation,
                     "is outside %s=%s, which holds a moved or copied warehouse. A warehouse works only at its original path"
                             .formatted(keyName, root));
-        }
-    }
-
-    /** Refuses an empty local root in which {@code store} has a table. A new metadata file would be on this node's own disk. */
-    void checkMounted(PointerStore store) {
-        Optional<Path> directory = LocalStorage.findPath(getRoot());
-        if (directory.isPresent()
-                && isEmpty(directory.get())
-                && store.listAllPointers().stream().anyMatch(pointer -> contains(pointer.metadataLocation()))
-                // The first table may have been created in between.
-                && isEmpty(directory.get())) {
-            throw LedgerFormat.createError(
-                    "%s=%s".formatted(keyName, root),
-                    "is empty on this coordinator, but the catalog lists tables in it. Mount it, or drop those tables");
         }
     }
 
@@ -160,15 +145,6 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
             return first != null && second != null && Files.exists(second) && Files.isSameFile(first, second);
         } catch (IOException e) {
             throw FileStorage.createError("read", firstLocation, e);
-        }
-    }
-
-    private static boolean isEmpty(Path directory) {
-        try (Stream<Path> children = Files.list(directory)) {
-            return children.allMatch(
-                    child -> FileStorage.isHidden(child.getFileName().toString()));
-        } catch (IOException e) {
-            throw FileStorage.createError("list", directory.toString(), e);
         }
     }
 }

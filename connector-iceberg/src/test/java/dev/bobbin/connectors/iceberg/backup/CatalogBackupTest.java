@@ -255,7 +255,8 @@ class CatalogBackupTest {
             }
             return checkpoint;
         });
-        return new CatalogBackup(store, backup.storage(), backup.warehouse(), backup.calls()).copyTo(target);
+        return new CatalogBackup(store, backup.storage(), backup.warehouse(), backup.identity(), backup.calls())
+                .copyTo(target);
     }
 
     private Lakehouse restoreBackup() throws IOException, SQLException {

@@ -25,6 +25,7 @@ import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
@@ -313,7 +314,7 @@ class FileOwnershipTest extends CatalogFixture {
                 this::openMetastore,
                 storage,
                 new FooterCache(),
-                warehouse.toString(),
+                new WarehouseIdentity("lake", "warehouse-id", null, warehouse, null, false),
                 MountChecks.NONE,
                 List::of));
     }
@@ -323,7 +324,7 @@ class FileOwnershipTest extends CatalogFixture {
         return switch (type) {
             case "iceberg" ->
                 new PointerMetastore(
-                        new DirectoryPointerStore(warehouse, () -> {}),
+                        new DirectoryPointerStore(warehouse),
                         files,
                         new Warehouse("location", warehouse.toString(), true));
             case "iceberg-jdbc" -> openJdbcMetastore();

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,13 @@ class SharedStorageTest extends CatalogFixture {
 
     SharedStorageTest(String type) {
         super(type);
+    }
+
+    @BeforeEach
+    void createWarehouse() throws IOException {
+        Lakehouse.createWarehouse(properties);
+        first = Lakehouse.connect(properties);
+        second = Lakehouse.connect(properties);
     }
 
     @Test

@@ -1,10 +1,14 @@
 package dev.bobbin.connectors.iceberg.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.Table;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -23,6 +28,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WarehousePathTest extends CatalogFixture {
     WarehousePathTest(String type) {
         super(type);
+    }
+
+    @BeforeEach
+    void createWarehouse() throws IOException {
+        Lakehouse.createWarehouse(properties);
+        first = Lakehouse.connect(properties);
+        second = Lakehouse.connect(properties);
     }
 
     @Test
@@ -57,6 +69,37 @@ class WarehousePathTest extends CatalogFixture {
                 () -> first.prepareCreate("u", DEFINITION, SaveMode.FAIL, List.of()),
                 ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE);
         assertThat(warehouse).isEmptyDirectory();
+    }
+
+    @Test
+    void aNewClusterWithoutAnyMountConfirmsNoSchema(@TempDir Path mountPoint) {
+        Lakehouse unmounted = connect(mountPoint, mountPoint.resolve("catalog.db"));
+
+        assertRejected(unmounted.catalog()::listSchemas, ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE);
+        assertThatThrownBy(() -> unmounted.createSchema("s")).hasMessageContaining("catalog.lake.warehouse-id");
+        assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    @Test
+    void refusesAnotherWarehouse() throws IOException {
+        Table table = first.getTable("t");
+        Files.writeString(warehouse.resolve(WarehouseIdentity.FILE_NAME), "other");
+
+        assertRejected(first.catalog()::listSchemas, ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE);
+        assertRejected(() -> Scans.readRows(second.catalog(), table), ConnectorErrorCode.STORAGE_ERROR);
+    }
+
+    @Test
+    void aLostListOfTablesIsNoNewCatalog() throws IOException {
+        for (String name : List.of("catalog.db", "warehouse/catalog-log", "warehouse/catalog-log-end")) {
+            if (Files.exists(root.resolve(name))) {
+                PathUtils.delete(root.resolve(name));
+            }
+        }
+
+        assertRejected(
+                Lakehouse.connect(properties).catalog()::listSchemas, ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE);
+        assertThat(root.resolve("catalog.db")).doesNotExist();
     }
 
     private Lakehouse connect(Path location, Path database) {

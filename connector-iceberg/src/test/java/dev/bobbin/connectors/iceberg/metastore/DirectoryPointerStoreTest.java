@@ -44,19 +44,8 @@ class DirectoryPointerStoreTest {
         assertThatThrownBy(openStore()::listSchemas).hasMessageContaining("0000000001.json is missing");
     }
 
-    @Test
-    void createsNoLogWhereTheMountCheckFails() {
-        PointerStore store = new DirectoryPointerStore(warehouse, () -> {
-            throw new IllegalStateException("not mounted");
-        });
-
-        assertThatThrownBy(store::listSchemas).hasMessage("not mounted");
-        assertThatThrownBy(() -> addSchema(store, "s")).hasMessage("not mounted");
-        assertThat(warehouse).isEmptyDirectory();
-    }
-
     private PointerStore openStore() {
-        return new DirectoryPointerStore(warehouse, () -> {});
+        return new DirectoryPointerStore(warehouse);
     }
 
     private static void addSchema(PointerStore store, String schema) {

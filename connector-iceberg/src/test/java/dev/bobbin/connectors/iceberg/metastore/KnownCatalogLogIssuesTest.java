@@ -25,8 +25,8 @@ class KnownCatalogLogIssuesTest {
     @Test
     @ExpectedFailure(value = "drop-schema-cascade-not-atomic", isIntermittent = true)
     void dropOfASchemaIsAtomicDespiteACreationByAnotherCluster(@TempDir Path warehouse) {
-        PointerStore first = new DirectoryPointerStore(warehouse, () -> {});
-        PointerStore second = new DirectoryPointerStore(warehouse, () -> {});
+        PointerStore first = new DirectoryPointerStore(warehouse);
+        PointerStore second = new DirectoryPointerStore(warehouse);
         var _ = second.apply("schema", OUTCOME, new AddSchema("s"));
         List<Entry> removals = new ArrayList<>();
         for (int index = 0; index < TABLE_COUNT; index++) {

@@ -156,7 +156,7 @@ class StoredFormatTest {
     }
 
     private static void assertUnreadable(String expectedMessage) {
-        assertThatThrownBy(new DirectoryPointerStore(LOG.getParent(), () -> {})::listSchemas)
+        assertThatThrownBy(new DirectoryPointerStore(LOG.getParent())::listSchemas)
                 .hasMessageContaining(expectedMessage)
                 .matches(error -> Failure.from(error).hasCode(ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE));
     }

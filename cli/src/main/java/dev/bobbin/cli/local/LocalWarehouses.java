@@ -1,0 +1,59 @@
+package dev.bobbin.cli.local;
+
+import com.google.common.base.Joiner;
+import dev.bobbin.cli.node.ConfigurationFiles;
+import dev.bobbin.cli.node.PrivateDirectories;
+import dev.bobbin.cli.support.CommandException;
+import dev.bobbin.connectors.iceberg.config.IcebergConnector;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
+import dev.bobbin.core.config.Configuration;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Creates a local deployment's warehouses at its first start, and remembers their IDs for the later ones. */
+final class LocalWarehouses {
+    private LocalWarehouses() {}
+
+    /** Adds the ID of each warehouse for which {@code sharedProperties} has none. */
+    static void addWarehouseIds(StateDirectory directory, Map<String, String> sharedProperties) throws IOException {
+        Path file = directory.root().resolve("warehouse-ids.properties");
+        Map<String, String> idsByPath =
+                new HashMap<>(Files.exists(file) ? ConfigurationFiles.read(file).properties() : Map.of());
+        if (Files.notExists(directory.getWarehouseDirectory())) {
+            // A directory that was deleted is no mount point.
+            idsByPath.keySet().removeIf(path -> Path.of(path).startsWith(directory.getWarehouseDirectory()));
+        }
+        PrivateDirectories.createDirectory(directory.getWarehouseDirectory());
+        Set<String> rememberedKeys = new HashSet<>();
+        for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(Configuration.of(sharedProperties))) {
+            String paths = Joiner.on(File.pathSeparatorChar).join(warehouse.listIdFiles())
+                    + File.pathSeparatorChar
+                    + warehouse.catalog();
+            if (warehouse.configuredId() == null) {
+                if (idsByPath.containsKey(paths)) {
+                    rememberedKeys.add(warehouse.keyName());
+                } else {
+                    idsByPath.put(paths, warehouse.createWarehouse());
+                }
+                sharedProperties.put(warehouse.keyName(), idsByPath.get(paths));
+            }
+        }
+        ConfigurationFiles.write(file, Configuration.of(idsByPath));
+        for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(Configuration.of(sharedProperties))) {
+            warehouse
+                    .findMismatch()
+                    .filter(_ -> rememberedKeys.contains(warehouse.keyName()))
+                    .ifPresent(mismatch -> {
+                        throw new CommandException(
+                                "Catalog '%s' had a warehouse at an earlier start, but %s. Mount it, or delete %s to use what is there"
+                                        .formatted(warehouse.catalog(), mismatch, file));
+                    });
+        }
+    }
+}
