@@ -10,3 +10,4 @@
   ordinary pivot table. The files differ only in the meaning of one capitalized word of five letters. Any rule that reads or refuses the
   first does the same to the second (`KnownTextIssuesTest.readsAFirstRowOfWordsAndYearsAsData`).
 - **Test:** `TextMisreadTest`.
+- **Later:** The open part was closed by [refusing ambiguous files](../csv-refuse-ambiguity.md), whose tests replace the expected failures.

@@ -9,3 +9,4 @@
   in one column and with `QUOTE_NONNUMERIC`. DuckDB wrote that file of one column for the empty string too. Either reading is wrong for one
   of them, and an error would refuse every such file with an empty string.
 - **Test:** `KnownTextIssuesTest`, as expected failures.
+- **Later:** The open part was closed by [refusing ambiguous files](../csv-refuse-ambiguity.md), whose tests replace the expected failures.

@@ -1,4 +1,4 @@
-# The subtotals of a CSV report were read as data (partly open)
+# The subtotals of a CSV report were read as data
 
 - **Found by:** The developer of [csv-totals-row-is-data](csv-totals-row-is-data.md).
 - **Symptom:** `sum(amount)` was 24 instead of 12 with rows `Subtotal`, and 36 with `North Total`, `South Total` and `Grand Total`.
@@ -13,3 +13,4 @@
 - **Cost:** One task reads such a file again up to its first row with the word. Not timed. A report needs `"totalsRow": false` and a filter.
 - **Test:** `CsvTotalsTest.refusesSubtotalsUnlessTheyAreDeclaredAsData`, `refusesTheSubtotalsOfLargeGroups` and
   `readsNamesThatContainTheWordTotal`. `KnownTextIssuesTest.skipsSubtotalsWithoutALabel` is expected to fail.
+- **Later:** The open part was closed by [refusing ambiguous files](../csv-refuse-ambiguity.md), whose tests replace the expected failures.

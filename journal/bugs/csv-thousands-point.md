@@ -9,3 +9,4 @@
   bytes. Text or an error would break every ordinary column whose fractions have three digits
   (`KnownTextIssuesTest.readsAnAmbiguousThousandsSeparatorAsText`).
 - **Test:** `TextMisreadTest`.
+- **Later:** The open part was closed by [refusing ambiguous files](../csv-refuse-ambiguity.md), whose tests replace the expected failures.

@@ -1,4 +1,4 @@
-# CSV totals with a unit, another label or fewer digits were read as data (partly open)
+# CSV totals with a unit, another label or fewer digits were read as data
 
 - **Found by:** An independent tester of the connectors.
 - **Symptom:** These last rows doubled a sum: `Total,EUR,30`, `Total,Total,30`, pandas' `All,30`, `Total,31` below 10.25 and 20.5, and
@@ -14,3 +14,4 @@
   `"totalsRow": false` ends. `"totalsRow": true` refuses `All` and the rounded totals, as before.
 - **Test:** `CsvTotalsTest.refusesTotalsWithAUnitAnotherLabelOrFewerDigits` and `readsALastRowThatOnlyResemblesTotals`.
   `KnownTextIssuesTest.skipsTotalsBesideATextThatDiffersFromItsColumn` is expected to fail.
+- **Later:** The open part was closed by [refusing ambiguous files](../csv-refuse-ambiguity.md), whose tests replace the expected failures.

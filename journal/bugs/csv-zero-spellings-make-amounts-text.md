@@ -9,3 +9,4 @@
   also reads the counts `5.678` and `1.234` beside the weights `2,25` and `3,5` as fractions, and so fails `TextMisreadTest`. Both files have
   the same pattern in every cell, so no rule separates them. Text keeps the value of both, whereas a number is wrong by a factor of 1,000.
 - **Test:** `TextMisreadTest`, and an expected failure in `KnownTextIssuesTest`.
+- **Later:** The open part was closed by [refusing ambiguous files](../csv-refuse-ambiguity.md), whose tests replace the expected failures.

@@ -33,8 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 record TableDeclaration(
         @Nullable FileKind format, Map<String, Type> columns, boolean inferColumns, TextOptions textOptions) {
-    static final TableDeclaration EMPTY =
-            new TableDeclaration(null, Map.of(), true, new TextOptions(null, null, null, null, List.of(), List.of()));
+    static final TableDeclaration EMPTY = new TableDeclaration(null, Map.of(), true, TextOptions.UNDECLARED);
 
     private static final int MAX_SIZE_BYTES = 1 << 20;
     private static final int MAX_SKIP_ROW_COUNT = 10_000;
@@ -47,30 +46,36 @@ record TableDeclaration(
 
     private record Rule(String expected, Predicate<JsonNode> test) {}
 
+    private static final Rule BOOLEAN_RULE = new Rule("true or false", JsonNode::isBoolean);
     private static final ImmutableMap<String, Rule> RULES = ImmutableMap.of(
             "columns",
-                    new Rule(
-                            "an object such as {\"zip\": \"varchar\"}",
-                            node -> node.isObject() && node.valueStream().allMatch(JsonNode::isString)),
-            "inferColumns", new Rule("true or false", JsonNode::isBoolean),
+            new Rule(
+                    "an object such as {\"zip\": \"varchar\"}",
+                    node -> node.isObject() && node.valueStream().allMatch(JsonNode::isString)),
+            "inferColumns",
+            BOOLEAN_RULE,
             "format",
-                    new Rule(
-                            "one of " + FORMATS.keySet(),
-                            node -> node.isString() && FORMATS.containsKey(node.asString())),
+            new Rule("one of " + FORMATS.keySet(), node -> node.isString() && FORMATS.containsKey(node.asString())),
             "delimiter",
-                    new Rule(
-                            "one ASCII character other than a quote or a line break",
-                            node -> node.isString() && node.asString().matches("[\\p{ASCII}&&[^\"\r\n]]")),
-            "header", new Rule("true or false", JsonNode::isBoolean),
-            "totalsRow", new Rule("true or false", JsonNode::isBoolean),
+            new Rule(
+                    "one ASCII character other than a quote or a line break",
+                    node -> node.isString() && node.asString().matches("[\\p{ASCII}&&[^\"\r\n]]")),
+            "header",
+            BOOLEAN_RULE,
+            "totalsRow",
+            BOOLEAN_RULE,
+            "skipEmptyRows",
+            BOOLEAN_RULE,
+            "quotedEmptyIsNull",
+            BOOLEAN_RULE,
             "skipRows",
-                    new Rule(
-                            "an integer from 0 to " + MAX_SKIP_ROW_COUNT,
-                            node -> node.isInt() && node.asInt() >= 0 && node.asInt() <= MAX_SKIP_ROW_COUNT),
+            new Rule(
+                    "an integer from 0 to " + MAX_SKIP_ROW_COUNT,
+                    node -> node.isInt() && node.asInt() >= 0 && node.asInt() <= MAX_SKIP_ROW_COUNT),
             "nullValues",
-                    new Rule(
-                            "an array of strings",
-                            node -> node.isArray() && node.valueStream().allMatch(JsonNode::isString)));
+            new Rule(
+                    "an array of strings",
+                    node -> node.isArray() && node.valueStream().allMatch(JsonNode::isString)));
 
     static TableDeclaration read(FileStorage storage, FileEntry file) {
         byte[] bytes = new byte[(int) Math.min(file.sizeBytes(), MAX_SIZE_BYTES)];
@@ -113,14 +118,20 @@ record TableDeclaration(
                 inferColumns,
                 new TextOptions(
                         root.has("delimiter") ? root.path("delimiter").asString() : null,
-                        root.has("header") ? root.path("header").asBoolean() : null,
+                        findBoolean(root, "header"),
                         root.has("skipRows") ? root.path("skipRows").asInt() : null,
-                        root.has("totalsRow") ? root.path("totalsRow").asBoolean() : null,
+                        findBoolean(root, "totalsRow"),
+                        findBoolean(root, "skipEmptyRows"),
+                        findBoolean(root, "quotedEmptyIsNull"),
                         List.copyOf(columns.keySet()),
                         root.path("nullValues")
                                 .valueStream()
                                 .map(JsonNode::asString)
                                 .toList()));
+    }
+
+    private static @Nullable Boolean findBoolean(JsonNode root, String key) {
+        return root.has(key) ? root.path(key).asBoolean() : null;
     }
 
     /** Returns the table's columns: those that its files store, other declared ones, and then the partition keys. */

@@ -4,10 +4,10 @@ import com.google.common.collect.Maps;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
-import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.formats.text.RowRange;
+import dev.bobbin.formats.text.TextColumn;
 import dev.bobbin.formats.text.TextFile;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.stage.Split;
@@ -28,8 +28,7 @@ import java.util.stream.Collectors;
 record TextFileTable(
         List<Column> columns,
         boolean infersColumns,
-        Map<String, Integer> paddedScales,
-        Map<String, Type> sampledTypes,
+        Map<String, TextColumn> sampledColumns,
         TableDirectory directory,
         List<TextFormat.FileHead> files,
         UnreadableFiles unreadableFiles,
@@ -80,8 +79,8 @@ record TextFileTable(
                 heads.stream().mapToLong(head -> head.entry().sizeBytes()).sum();
         long splitBytes = Math.clamp(Math.ceilDiv(totalBytes, TARGET_SPLIT_COUNT), MIN_SPLIT_BYTES, MAX_SPLIT_BYTES);
         Set<String> scannedNames = scannedColumns.stream().map(Column::name).collect(Collectors.toSet());
-        Map<String, Integer> scannedScales = new TreeMap<>(Maps.filterKeys(paddedScales, scannedNames::contains));
-        Map<String, Type> scannedTypes = new TreeMap<>(Maps.filterKeys(sampledTypes, scannedNames::contains));
+        Map<String, TextColumn> scannedSampledColumns =
+                new TreeMap<>(Maps.filterKeys(sampledColumns, scannedNames::contains));
         boolean requiresKnownFields =
                 infersColumns && columns.stream().allMatch(column -> scannedNames.contains(column.name()));
         List<Split> splits = new ArrayList<>();
@@ -98,8 +97,7 @@ record TextFileTable(
                         directory.toDataFile(head.entry()),
                         range,
                         pathColumns,
-                        scannedScales,
-                        scannedTypes,
+                        scannedSampledColumns,
                         requiresKnownFields);
                 SplitListing.reportSplits(1);
                 splits.add(new Split(rangeBytes, head.estimatedRowCount() / count, RecordCodec.encode(split)));

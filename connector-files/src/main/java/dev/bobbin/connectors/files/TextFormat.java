@@ -54,16 +54,14 @@ final class TextFormat implements TableFormat {
      * The rows to scan in one file.
      *
      * @param pathColumns the scanned columns that the file's path has and its first rows lack
-     * @param paddedScales the {@link TextColumn#paddedScale} of each scanned column that has one
-     * @param sampledTypes the {@link TextColumn#type} of each scanned column in which it differs from the SQL type
+     * @param sampledColumns the scanned columns of which the inspected rows say more than the SQL type
      * @param requiresKnownFields true for a scan of all columns, which must not omit a field that the inspected rows lack
      */
     record TextSplit(
             DataFile file,
             RowRange range,
             List<String> pathColumns,
-            Map<String, Integer> paddedScales,
-            Map<String, Type> sampledTypes,
+            Map<String, TextColumn> sampledColumns,
             boolean requiresKnownFields) {}
 
     /**
@@ -115,19 +113,15 @@ final class TextFormat implements TableFormat {
         List<FileHead> heads = inspection.heads();
         boolean complete = heads.stream().allMatch(FileHead::complete);
         Map<String, Type> types = new LinkedHashMap<>();
-        Map<String, Integer> paddedScales = new HashMap<>();
-        Map<String, Type> sampledTypes = new HashMap<>();
+        Map<String, TextColumn> sampledColumns = new HashMap<>();
         inspection.columns().forEach((name, inference) -> {
             TextColumn column = inference.toColumn(name, complete);
             Type type = inference.getType(complete);
             types.put(name, type);
-            if (column.paddedScale() != TextColumn.ANY_SCALE) {
-                paddedScales.put(name, column.paddedScale());
-            }
-            if (!column.type().equals(type)
+            if (!column.equals(TextColumn.of(name, type, true))
                     && declaration.inferColumns()
                     && !declaration.columns().containsKey(name)) {
-                sampledTypes.put(name, column.type());
+                sampledColumns.put(name, column);
             }
         });
         List<Column> columns = declaration.resolveColumns(types, Lists.transform(files, directory::getPartition));
@@ -135,18 +129,11 @@ final class TextFormat implements TableFormat {
         TableSampler sampler = new TableSampler(heads.size(), index -> {
             FileHead head = heads.get(index);
             TextSplit split = new TextSplit(
-                    directory.toDataFile(head.entry()), RowRange.ALL, head.pathColumns(), Map.of(), Map.of(), false);
+                    directory.toDataFile(head.entry()), RowRange.ALL, head.pathColumns(), Map.of(), false);
             return new TableSampler.Part(head.inspectedRowCount(), column -> openFile(table, split, List.of(column)));
         });
         return new TextFileTable(
-                columns,
-                declaration.inferColumns(),
-                paddedScales,
-                sampledTypes,
-                table,
-                heads,
-                unreadableFiles,
-                sampler);
+                columns, declaration.inferColumns(), sampledColumns, table, heads, unreadableFiles, sampler);
     }
 
     private TableInspection inspectFiles(
@@ -252,11 +239,13 @@ final class TextFormat implements TableFormat {
                     columns,
                     column -> createAppender(
                             records,
-                            new TextColumn(
-                                    column.name(),
-                                    split.sampledTypes().getOrDefault(column.name(), column.type()),
-                                    !declaredNames.contains(column.name()),
-                                    split.paddedScales().getOrDefault(column.name(), TextColumn.ANY_SCALE)),
+                            split.sampledColumns()
+                                    .getOrDefault(
+                                            column.name(),
+                                            TextColumn.of(
+                                                    column.name(),
+                                                    column.type(),
+                                                    !declaredNames.contains(column.name()))),
                             Suppliers.memoize(() -> partition.getValue(column, entry)),
                             split.pathColumns().contains(column.name())),
                     file::close,
@@ -288,15 +277,6 @@ final class TextFormat implements TableFormat {
         List<String> storedNames = options.columnNames().stream()
                 .filter(name -> !partition.values().containsKey(name))
                 .toList();
-        return opener.openRecords(
-                file,
-                new TextOptions(
-                        options.delimiter(),
-                        options.header(),
-                        options.skipRows(),
-                        options.totalsRow(),
-                        storedNames,
-                        options.nullValues()),
-                range);
+        return opener.openRecords(file, options.withColumnNames(storedNames), range);
     }
 }

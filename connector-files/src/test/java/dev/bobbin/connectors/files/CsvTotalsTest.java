@@ -14,7 +14,7 @@ class CsvTotalsTest extends TextTableFixture {
     @ValueSource(
             strings = {
                 "name,amount\nAnn,1\nBob,2\nTotal,3\n",
-                "name,2024\nAnn,1\nBob,2\nTOTAL:,3\n,\n\n",
+                "name,amount\nAnn,1\nBob,2\nTOTAL:,3\n,\n\n",
                 "id;name;amount\n1;Ann;0,33\n2;Bob;0,33\n;Grand Total;0,67"
             })
     void refusesAnUndeclaredTotalsRow(String text) throws IOException {
@@ -63,6 +63,10 @@ class CsvTotalsTest extends TextTableFixture {
                 "name,currency,year,amount~a,EUR,2024,0.33~b,EUR,2024,0.33~Total,EUR,2024,0.67",
                 "region,name,amount~x,a,10~y,b,20~Total,Total,30",
                 "name,amount~a,10~b,20~All,30",
+                "name,amount~a,1~b,2~All,3",
+                "name,note,amount~Ann,rent,10~Bob,food,20~Total,EUR,30",
+                "name,amount~a,$950~b,\"$1,100.50\"~Total,\"$2,050.50\"",
+                "name;amount~a;950 €~b;1.100,50 €~Total;2.050,50 €",
                 "name,amount~a,10.25~b,20.5~Total,31",
                 "name,amount~a,66790123456~b,66791234567~Total,1.3358E+11"
             })
@@ -72,6 +76,9 @@ class CsvTotalsTest extends TextTableFixture {
 
         writeFile("_schema.json", "{\"totalsRow\": false}");
         assertThat(readRows()).hasSize(3);
+
+        writeFile("_schema.json", "{\"totalsRow\": true}");
+        assertThat(readRows()).hasSize(2);
     }
 
     @ParameterizedTest
@@ -82,6 +89,30 @@ class CsvTotalsTest extends TextTableFixture {
                 "audience,views~All,10~Staff,5~Guests,15~All,30",
                 "audience,views,clicks~Staff,10,1~Guests,5,1~Bots,15,1~All,30,9",
                 "name,currency,count,amount~BP,EUR,2,100~Eni,EUR,2,250~Esso,EUR,1,30~Total,EUR,5,70",
+                "supplier,country,amount~BP,UK,1~Eni,IT,2~Total,FR,3",
+                "supplier,amount~BP,1~Total,1~Eni,2",
+                "item,amount~Soap,1~Floss,2~Colgate Total,3~Soap,4",
+                "depot,year,amount~Leeds,2024,10~York,2024,20~Subtotal,2024,30~Hull,2025,7",
+                "year,depot,amount~2024,Leeds,1~2024,York,2~2024,Total,3~2025,Hull,7~2025,Total,7"
+            })
+    void refusesARowWithALabelAndASumUnlessItIsDeclaredAsData(String lines) throws IOException {
+        writeFile("a.csv", lines.replace('~', '\n') + "\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("totalsRow");
+
+        writeFile("_schema.json", "{\"totalsRow\": false}");
+        assertThat(formatRows()).isEqualTo(lines.substring(lines.indexOf('~') + 1));
+    }
+
+    @Test
+    void readsSumsWithoutALabelAsData() throws IOException {
+        String lines = "Leeds,1~York,2~North,3~Bath,4~Wells,5~South,9~Hull,7";
+        writeFile("a.csv", "depot,amount\n" + lines.replace('~', '\n'));
+        assertThat(formatRows()).isEqualTo(lines);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "name,amount~BP,0.25~Eni,0.25~Esso,0.25~Total,1",
                 "name,amount~BP,30000~Eni,20000~Esso,25000~Total,1e+05"
             })
@@ -99,7 +130,6 @@ class CsvTotalsTest extends TextTableFixture {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "Soap,1~Floss,2~Colgate Total,3~Soap,4",
                 "Soap,1~Colgate Total,5~Soap,1~Floss,1~Colgate Total,2~Soap,1~Floss,2~Colgate Total,3",
                 "Subtotal,10~Tax,2~Shipping,3~Subtotal,5"
             })
@@ -176,13 +206,7 @@ class CsvTotalsTest extends TextTableFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "BP,UK,1\nEni,IT,2\nTotal,,7\n",
-                "BP,UK,1\nEni,IT,2\nTotal,FR,3\n",
-                "BP,0.00,1\nEni,0.00,2\nTotal,0.00,7\n",
-                "BP,,1\nTotal,,1\nEni,,2\n"
-            })
+    @ValueSource(strings = {"BP,UK,1\nEni,IT,2\nTotal,,7\n", "BP,0.00,1\nEni,0.00,2\nTotal,0.00,7\n"})
     void readsASupplierNamedTotal(String rows) throws IOException {
         writeFile("a.csv", "supplier,country,amount\n" + rows);
         assertThat(readRows()).hasSize(3);

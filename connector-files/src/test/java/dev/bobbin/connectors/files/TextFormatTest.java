@@ -29,7 +29,7 @@ class TextFormatTest extends TextTableFixture {
         return List.of(
                 CLEAN,
                 "\uFEFF" + CLEAN.replace("\n", "\r\n"),
-                "sep=;\nID;Name;Weight;Day\n1;Smith, J;2.5;2024-01-31\n;;;\n2;;3;",
+                "sep=;\nID;Name;Weight;Day\n1;Smith, J;2.5;2024-01-31\n\n2;;3;",
                 "Shipments\nJanuary,,,\n\n" + CLEAN + "\n\n",
                 "id\tname\tweight\tday\t\n1\tSmith, J\t2.5\t2024-01-31\t\n2\t\t3\t\t\n",
                 " id , name, weight, day\n1, \"Smith, J\", 2.5 , 2024-01-31\n2, , 3, \n");
@@ -125,7 +125,7 @@ class TextFormatTest extends TextTableFixture {
             a.csv   | c       | 8471.30     | 8471.3
             a.csv   | c       | 0.5         | 12345678901234567.89
             a.csv   | c       | 0.5         | 9007199254740993
-            a.csv   | b;c     | x;0.5       | x;1.234
+            a.csv   | b;c     | x;950       | x;1.234
             a.jsonl | {"c":1} | {"c":12345} | {"c":"02134"}
             a.jsonl | {"c":1} | {"c":0.5}   | {"c":9007199254740993}
             """)
@@ -210,12 +210,6 @@ class TextFormatTest extends TextTableFixture {
     void rejectsALateKeyInsteadOfOmittingIt() throws IOException {
         writeFile("a.jsonl", "{\"a\": 1}\n".repeat(60_000) + "{\"a\": 1, \"b\": 2}\n");
         assertThatThrownBy(this::readRows).hasMessageContaining("line 60001: the key 'b'");
-    }
-
-    @Test
-    void keepsAPossibleThousandsPointAsText() throws IOException {
-        writeFile("a.csv", "a;b\n1.234;0.125\n");
-        assertThat(describeColumns()).isEqualTo("a varchar, b double");
     }
 
     @Test

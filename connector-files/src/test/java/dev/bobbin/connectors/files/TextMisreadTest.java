@@ -38,6 +38,7 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | x,2024-01-01T10:00:03Z~y,2024-01-01T10:00:04Z | line 1: expected a header
             a.csv | Ann;13.01.2024~Bob;14.01.2024 | line 1: expected a header
             a.csv | Ann;x;32,50~Bob;y;7,25~Cy;z;1 ~Di;z;-2,5 | line 1: expected a header
+            a.csv | name,2023,2024~x,5,2000 | line 1: expected a header
             a.csv | N3,2000~N4,150 | line 1: expected a header
             a.csv | x,f47ac10b-58cc-4372-a567-0e02b2c3d479~y,9b1deb4d-3b7d-4bad-9bdd-2b0d7b3dcb6d | line 1: expected a header
             a.csv | Ann,ann@example.org~Bob,bob@example.com | line 1: expected a header
@@ -66,7 +67,7 @@ class TextMisreadTest extends TextTableFixture {
     @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
             a.csv | a,b~1,2,~3,, | a bigint, b bigint | 1,2~3,NULL
             a.csv | a,b,~1,2,~3,4 | a bigint, b bigint | 1,2~3,4
-            a.csv | name,2023,2024~x,5,2000 | name varchar, 2023 bigint, 2024 bigint | x,5,2000
+            a.csv | id,2023,2024~7,5,6 | id bigint, 2023 bigint, 2024 bigint | 7,5,6
             a.csv | col1,q2~value1,7 | col1 varchar, q2 bigint | value1,7
             a.csv | # id,amount~1,5~2,6 | # id bigint, amount bigint | 1,5~2,6
             a.tsv | depot>city, state~D1>Austin, TX | depot varchar, city, state varchar | D1,Austin, TX
@@ -79,15 +80,12 @@ class TextMisreadTest extends TextTableFixture {
             a.tsv | id>note~1>"x~y" | id bigint, note varchar | 1,x~y
             a.csv | c~~1~~~ | c bigint | NULL~1~NULL~NULL
             a.csv | c~250~250.0~250.10~8.5 | c varchar | 250~250.0~250.10~8.5
-            a.csv | n,price,ratio~1.234,"12,50",0.125~2.500,"7,00",1.250 | n varchar, price varchar, ratio double | 1.234,12,50,0.125~2.500,7,00,1.25
+            a.csv | price,ratio~"12,50",0.125~"7,00",1.250 | price varchar, ratio double | 12,50,0.125~7,00,1.25
             a.csv | n,total~1.234,"1,250" | n double, total varchar | 1.234,1,250
             a.csv | n,a,b~1,"",~"",x," "~,"", | n bigint, a varchar, b varchar | 1,,NULL~NULL,x, ~NULL,,NULL
             a.csv | c~10.50~0~0.00~9.5 | c double | 10.5~0.0~0.0~9.5
-            a.csv | w,ids~10.234,"3,7"~9.567,12 | w double, ids varchar | 10.234,3,7~9.567,12
-            a.csv | w,ids~10.230,"3,7"~9.567,"1,2,3" | w double, ids varchar | 10.23,3,7~9.567,1,2,3
-            a.tsv | n>kg~5.000>2,25~1.234>3 | n varchar, kg varchar | 5.000,2,25~1.234,3
-            a.tsv | n>kg~950>2,25~1.234>3 | n varchar, kg varchar | 950,2,25~1.234,3
-            a.tsv | n>kg~5.678>2,25~1.234>3,5 | n varchar, kg varchar | 5.678,2,25~1.234,3,5
+            a.csv | a;b~1.234;x~0.125;y | a double, b varchar | 1.234,x~0.125,y
+            a.csv | n~1950~950~1.234 | n double | 1950.0~950.0~1.234
             a.csv | id,20ft~1,12t~2,11t | id bigint, 20ft varchar | 1,12t~2,11t
             a.csv | depot,08:00~A,00:12~B,00:10 | depot varchar, 08:00 varchar | A,00:12~B,00:10
             a.csv | #code,weight~A,NA~B,3~C,4 | #code varchar, weight varchar | A,NA~B,3~C,4
@@ -95,7 +93,7 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | a,b,,~1,x,,~2, | a bigint, b varchar | 1,x~2,NULL
             a.csv | Depots~~name;city~A;Leeds~B;York | name varchar, city varchar | A,Leeds~B,York
             a.csv | c~""~~x | c varchar | ~NULL~x
-            a.csv | "a","b"~"x",""~"","" | a varchar, b varchar | x,NULL
+            a.csv | "a","b"~"x","" | a varchar, b varchar | x,NULL
             """)
     void readsTheRightRows(String name, String text, String expectedColumns, String expectedRows) throws IOException {
         writeFile(name, expandText(text));
@@ -127,7 +125,7 @@ class TextMisreadTest extends TextTableFixture {
     @Test
     void refusesAHeaderThatSharesNoNameWithTheOtherFiles() throws IOException {
         writeFile("p=1/a.csv", "name,amount\nAnn,5\n");
-        Path file = writeFile("p=2/a.csv", "Bob,2000\nCy,150\n");
+        Path file = writeFile("p=2/a.csv", "Bob,York\nCy,Leeds\n");
         assertThatThrownBy(this::describeColumns).hasMessageContainingAll(file.toString(), "shares no name");
 
         writeFile("p=1/b.csv", "name,note\nDi,x\n");

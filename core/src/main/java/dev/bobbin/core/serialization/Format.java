@@ -18,7 +18,7 @@ public enum Format {
     /** Log entries, snapshots, and the messages between coordinators. */
     LOG(5),
     /** Plans, splits and the other records that log entries and messages carry as bytes. */
-    PLAN(4),
+    PLAN(5),
     WORKER_CONTROL(4),
     SPOOL_CONTROL(4),
     SPOOL_DATA(3),

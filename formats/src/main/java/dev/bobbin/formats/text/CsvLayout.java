@@ -186,7 +186,7 @@ record CsvLayout(
                         || IntStream.range(0, getColumnCount()).anyMatch(index -> isNameOverValues(0, index)));
     }
 
-    /** Returns whether the header may be a row of data. Names may be years or dates, as in a pivot table, or the positions that pandas writes. */
+    /** Returns whether the header may be a row of data. Names may be the positions that pandas writes, or years and dates above rows of another shape. */
     boolean mayHeaderBeData() {
         List<String> header = rows.isEmpty() ? List.of() : rows.getFirst();
         if (IntStream.range(0, header.size())
@@ -208,11 +208,13 @@ record CsvLayout(
             return true;
         }
         boolean hasEvidentName = hasEvidentName();
-        List<Integer> yearIndexes = new ArrayList<>();
+        boolean hasWordOverValues = hasWordOverValues();
         for (int index = 0; index < header.size(); index++) {
             String name = header.get(index);
             if (YEAR.matcher(name).matches()) {
-                yearIndexes.add(index);
+                if (!hasWordOverValues || index == 0 || getValues(index).allMatch(YEAR.asMatchPredicate())) {
+                    return true;
+                }
             } else if (isTemporal(name)
                     ? rows.size() == 1
                             || secondBlockIndex > 0
@@ -222,21 +224,28 @@ record CsvLayout(
                 return true;
             }
         }
-        return yearIndexes.equals(List.of(0))
-                || (!yearIndexes.isEmpty()
-                        && yearIndexes.stream().flatMap(this::getValues).allMatch(YEAR.asMatchPredicate()));
+        return false;
     }
 
     /** Returns whether a word of the header stands over values that are not text, or in lower case over capitalized values. */
     private boolean hasEvidentName() {
-        return IntStream.range(0, getColumnCount()).anyMatch(index -> {
+        return hasWordOverValues()
+                || listWordIndexes()
+                        .anyMatch(index ->
+                                Character.isLowerCase(rows.getFirst().get(index).charAt(0))
+                                        && getValues(index).count() > 1
+                                        && getValues(index).allMatch(value -> Character.isUpperCase(value.charAt(0))));
+    }
+
+    private boolean hasWordOverValues() {
+        return listWordIndexes().anyMatch(index -> isNameOverValues(0, index));
+    }
+
+    private IntStream listWordIndexes() {
+        return IntStream.range(0, getColumnCount()).filter(index -> {
             String name = rows.getFirst().get(index);
             return PLAIN_NAME.matcher(name).matches()
-                    && !MISSING_VALUE.matcher(name).matches()
-                    && (isNameOverValues(0, index)
-                            || (Character.isLowerCase(name.charAt(0))
-                                    && getValues(index).count() > 1
-                                    && getValues(index).allMatch(value -> Character.isUpperCase(value.charAt(0)))));
+                    && !MISSING_VALUE.matcher(name).matches();
         });
     }
 

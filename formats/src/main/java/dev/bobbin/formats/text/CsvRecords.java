@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,23 +42,27 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     private static final Pattern CODE_WITH_LETTER_E = Pattern.compile("\\d+[eE]\\d+");
 
     private final TextFile file;
-    private final boolean mayGroupDigits;
     private final Set<String> nullValues;
     private final byte[][] encodedNullValues;
     private final CsvTokenizer tokenizer;
     private final Map<String, Integer> columnIndexes = new LinkedHashMap<>();
     private final List<String> header;
     private final CsvRowValidator validator;
-    private final DigitGrouping digitGrouping = new DigitGrouping();
+    private final int minCellCount;
+    private final List<Cells> firstRows;
+    private final QuotedEmptyCell quotedEmptyCell;
 
     /** The columns without a sampled value in which this range has had text, so that no later value changes their type. */
     private final Set<String> textColumns = new HashSet<>();
 
-    /** If true, quotes do not distinguish the empty string from NULL. */
-    private final boolean quotesEveryCell;
+    /** By cell index, whether the first rows have a number whose point cannot group digits. */
+    private final Map<Integer, Boolean> decimalPointsByIndex = new HashMap<>();
 
     /** The rows that were read ahead, and are not yet returned. */
     private final Deque<Cells> bufferedRows = new ArrayDeque<>();
+
+    /** The first row of only delimiters since the last record. It is refused if a record follows, and is padding otherwise. */
+    private @Nullable Cells pendingEmptyRow;
 
     private final TextOptions options;
     private final char delimiter;
@@ -67,6 +72,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     private long rowCount;
     private String firstRowLabel = "";
     private boolean hasRowNumbers;
+    private boolean hasDecimalComma;
 
     public CsvRecords(TextFile file, TextOptions options, RowRange range) {
         endOffset = range.end();
@@ -80,7 +86,6 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        mayGroupDigits = layout.delimiter().equals(";");
         delimiter = layout.delimiter().charAt(0);
         tokenizer = new CsvTokenizer(file, delimiter);
         this.options = options;
@@ -119,18 +124,21 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                                 .formatted(Texts.truncate(name, 100, "..."), TextOptions.DECLARATION_FILE_NAME));
             }
         }
-        int minCellCount = columnIndexes.values().stream()
+        minCellCount = columnIndexes.values().stream()
                 .mapToInt(index -> index + 1)
                 .max()
                 .orElse(0);
         dataOffset = file.getOffset();
         bufferFirstRows();
-        quotesEveryCell = Stream.concat(
-                        Stream.ofNullable(headerCells),
-                        bufferedRows.stream().filter(cells -> hasText(cells) || cells.isQuoted(0)))
-                .allMatch(cells -> IntStream.range(0, Math.min(minCellCount, cells.getCount()))
-                        .allMatch(cells::isQuoted));
-        List<Cells> firstRows = bufferedRows.stream().filter(this::hasValue).toList();
+        quotedEmptyCell = QuotedEmptyCell.detect(
+                options,
+                Stream.concat(
+                                Stream.ofNullable(headerCells),
+                                bufferedRows.stream()
+                                        .filter(cells -> header.size() == 1 || hasText(cells) || cells.isQuoted(0)))
+                        .toList(),
+                minCellCount);
+        firstRows = bufferedRows.stream().filter(this::hasValue).toList();
         validator = new CsvRowValidator(header, minCellCount, firstRows, options, layout.delimiter());
         if (!firstRows.isEmpty() && firstRows.getFirst().offset() < range.start()) {
             firstRowLabel = firstRows.getFirst().getText(0);
@@ -154,7 +162,10 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
     /** Moves to the first row that starts at or after {@code offset}. */
     private void skipToOffset(long offset) {
-        bufferedRows.removeIf(cells -> cells.offset() < offset || !isDataRow(cells));
+        List<Cells> rows =
+                bufferedRows.stream().filter(cells -> cells.offset() >= offset).toList();
+        bufferedRows.clear();
+        rows.forEach(this::bufferRow);
         if (file.getOffset() < offset) {
             file.seekTo(new CsvBoundaries(file, tokenizer).findRowBefore(offset, file.getOffset()));
         }
@@ -165,9 +176,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
     /** Returns an inference for each column in the order of the header. {@code inferences} lacks the columns without values. */
     public Map<String, TypeInference> orderColumns(Map<String, TypeInference> inferences) {
-        digitGrouping.getAmbiguousColumns().stream()
-                .filter(inferences::containsKey)
-                .forEach(name -> requireNonNull(inferences.get(name)).addKind(TypeInference.Kind.TEXT));
+        if (hasDecimalComma) {
+            inferences.values().forEach(TypeInference::addDecimalComma);
+        }
         return Maps.toMap(columnIndexes.keySet(), name -> inferences.getOrDefault(name, new TypeInference()));
     }
 
@@ -188,7 +199,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             if (!bufferedRows.isEmpty()) {
                 return bufferedRows.getFirst().offset() < endOffset ? bufferedRows.poll() : null;
             }
-            if (file.getOffset() >= endOffset || !bufferNextRow()) {
+            if ((file.getOffset() >= endOffset && pendingEmptyRow == null) || !bufferNextRow()) {
                 return null;
             }
         }
@@ -209,20 +220,37 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     /** Returns false at the end of the file. */
     private boolean bufferNextRow() {
         Cells cells = tokenizer.readRow();
-        if (cells != null && isDataRow(cells)) {
-            bufferedRows.add(cells);
+        if (cells != null) {
+            bufferRow(cells);
         }
         return cells != null;
     }
 
-    /** With several columns, the rows that spreadsheets leave empty are not data. */
-    private boolean isDataRow(Cells cells) {
-        return header.size() == 1 || hasValue(cells);
+    /** A row without values can be a record only if it has a cell for each column, as a blank line has in a file of one column. */
+    private void bufferRow(Cells cells) {
+        if (hasValue(cells)) {
+            if (pendingEmptyRow != null) {
+                bufferedRows.add(pendingEmptyRow);
+                pendingEmptyRow = null;
+            }
+            bufferedRows.add(cells);
+        } else if (!Boolean.TRUE.equals(options.skipEmptyRows())
+                && (header.size() == 1 || cells.getCount() >= Math.max(2, minCellCount))) {
+            if (!refusesEmptyRows()) {
+                bufferedRows.add(cells);
+            } else if (pendingEmptyRow == null) {
+                pendingEmptyRow = cells;
+            }
+        }
+    }
+
+    private boolean refusesEmptyRows() {
+        return header.size() > 1 && options.skipEmptyRows() == null;
     }
 
     private boolean hasValue(Cells cells) {
         return hasText(cells)
-                || (!quotesEveryCell
+                || (quotedEmptyCell != QuotedEmptyCell.NULL
                         && cells.getCount() >= header.size()
                         && IntStream.range(0, cells.getCount()).anyMatch(cells::isQuoted));
     }
@@ -243,6 +271,11 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return endOfData();
         }
         Row row = new Row(cells);
+        if (refusesEmptyRows() && !hasValue(cells)) {
+            throw row.createError(
+                    "the row has only delimiters, so it may be a row of NULLs or an empty row of a spreadsheet; in %s, set skipEmptyRows to true to skip such rows, or to false to read them"
+                            .formatted(TextOptions.DECLARATION_FILE_NAME));
+        }
         String defect = validator.findDefect(cells);
         if (defect != null) {
             throw row.createError(defect);
@@ -261,7 +294,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return (_, _) -> false;
         }
         CanonicalParser parser = new CanonicalParser(column);
-        boolean checksGrouping = mayGroupDigits && column.inferred() && Types.isNumeric(column.type());
+        boolean checksGrouping = mayGroupDigits(column, index);
         return (row, builder) -> appendCell(((Row) row).cells, index, parser, checksGrouping, builder);
     }
 
@@ -303,11 +336,24 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 });
     }
 
-    /** {@code 12E3} may be a code. Spreadsheets save with semicolons where {@code 1.234} means 1234. */
-    private boolean isAmbiguousNumber(String text) {
-        return (mayGroupDigits && DigitGrouping.GROUPED_DIGITS.matcher(text).matches())
-                || ((text.indexOf('e') > 0 || text.indexOf('E') > 0)
-                        && CODE_WITH_LETTER_E.matcher(text).matches());
+    /** Spreadsheets save with semicolons where {@code 1.234} means 1234. */
+    private boolean mayGroupDigits(TextColumn column, int index) {
+        return column.inferred()
+                && Types.isNumeric(column.type())
+                && (column.mayGroupDigits()
+                        || (delimiter == ';' && !decimalPointsByIndex.computeIfAbsent(index, this::hasDecimalPoint)));
+    }
+
+    private boolean hasDecimalPoint(int index) {
+        return firstRows.stream()
+                .anyMatch(cells -> index < cells.getCount()
+                        && DigitGrouping.hasDecimalPoint(cells.getText(index).strip()));
+    }
+
+    /** Returns whether {@code text} is a number like {@code 12E3}, which may be a code. */
+    private static boolean mayBeCode(String text) {
+        return (text.indexOf('e') > 0 || text.indexOf('E') > 0)
+                && CODE_WITH_LETTER_E.matcher(text).matches();
     }
 
     private final class Row implements TextRecord {
@@ -321,8 +367,8 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         public void describeFields(Function<String, TypeInference> inferences) {
             columnIndexes.forEach((name, index) -> {
                 String text = cells.getText(index).strip();
-                digitGrouping.addCell(name, text);
-                if (isAmbiguousNumber(text)) {
+                hasDecimalComma = hasDecimalComma || DigitGrouping.mayHaveDecimalComma(text);
+                if (mayBeCode(text)) {
                     inferences.apply(name).addKind(TypeInference.Kind.TEXT);
                 } else if (!text.isEmpty() && !nullValues.contains(text)) {
                     inferences.apply(name).addText(text, true);
@@ -362,19 +408,33 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             return file.createError(cells.offset(), cause);
         }
 
+        private void requireUnambiguous(TextColumn column, int index, String text) {
+            if (text.isEmpty() && quotedEmptyCell == QuotedEmptyCell.AMBIGUOUS) {
+                throw createError(
+                        "the value \"\" of column %s may be NULL, as pandas writes it, or the empty string; set quotedEmptyIsNull to true or false in %s"
+                                .formatted(column.name(), TextOptions.DECLARATION_FILE_NAME));
+            }
+            if (mayGroupDigits(column, index) && DigitGrouping.mayGroupDigits(text)) {
+                throw createError(
+                        "the point in the value '%s' of column %s may be a decimal point or a thousands separator; in %s, declare the column as double to read fractions, or as varchar to convert it in the query"
+                                .formatted(text, column.name(), TextOptions.DECLARATION_FILE_NAME));
+            }
+        }
+
         private Value parseCell(TextColumn column, int index) {
             String cell = cells.getText(index);
             boolean isText = column.type() instanceof VarcharType || column.type() == SimpleType.UNKNOWN;
             String text = isText ? cell : cell.strip();
             if (nullValues.contains(text)
-                    || (text.isEmpty() && (!isText || quotesEveryCell || !cells.isQuoted(index)))) {
+                    || (text.isEmpty()
+                            && (!isText || quotedEmptyCell == QuotedEmptyCell.NULL || !cells.isQuoted(index)))) {
                 return Value.NULL;
             }
-            if (column.type() == SimpleType.UNKNOWN
-                    && (textColumns.contains(column.name()) || isAmbiguousNumber(text))) {
+            requireUnambiguous(column, index, text);
+            if (column.type() == SimpleType.UNKNOWN && (textColumns.contains(column.name()) || mayBeCode(text))) {
                 return Value.of(text);
             }
-            boolean ambiguous = column.inferred() && Types.isNumeric(column.type()) && isAmbiguousNumber(text);
+            boolean ambiguous = column.inferred() && Types.isNumeric(column.type()) && mayBeCode(text);
             Value value = column.parseValue(column.type(), text)
                     .filter(_ -> !ambiguous)
                     .orElseThrow(() -> createError(column.describeMismatch(column.type(), cell)));

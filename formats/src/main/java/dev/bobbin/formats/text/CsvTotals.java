@@ -1,334 +1,161 @@
 package dev.bobbin.formats.text;
 
-import com.google.common.primitives.Doubles;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.formats.text.CsvTokenizer.Cells;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.regex.Matcher;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the row of sums that a spreadsheet has below its data, and those below groups of its rows. */
+/** Finds the rows of a CSV file that have both a label such as {@code Total} and the sum of a column. Every other row is data. */
 final class CsvTotals {
-    private static final Pattern LABEL = Pattern.compile("((grand )?totals?|sum):?", Pattern.CASE_INSENSITIVE);
-
-    /** The default label of the margins of a pivot table in pandas. */
-    private static final String MARGINS_LABEL = "All";
-
-    private static final Pattern SCIENTIFIC_NUMBER = Pattern.compile("([^eE]+)[eE]([+-]?\\d{1,3})");
-
-    /** The share of a total that rounding may explain in {@link #resemblesTotals}. */
-    private static final double MAX_RELATIVE_ERROR = 0.02;
+    /** pandas labels the margins of a pivot table {@code All}. */
+    private static final Pattern TOTAL_LABEL = Pattern.compile("All|(?i:((grand )?totals?|sum):?)");
 
     private static final Pattern SUBTOTAL_WORD = Pattern.compile("\\bsub[- ]?totals?\\b", Pattern.CASE_INSENSITIVE);
 
-    /** Finds the word in {@code Subtotal}, {@code North Total} and {@code Total for May}. */
-    private static final Pattern TOTAL_WORD = Pattern.compile("\\b((sub)?totals?|sum)\\b", Pattern.CASE_INSENSITIVE);
+    /** Finds the word in {@code North Total} and {@code Total for May}. */
+    private static final Pattern TOTAL_WORD = Pattern.compile("\\b(totals?|sum)\\b", Pattern.CASE_INSENSITIVE);
+
+    private static final String FILTER_REMEDY =
+            "remove such rows, or set totalsRow to false in %s and filter them in the query"
+                    .formatted(TextOptions.DECLARATION_FILE_NAME);
 
     private final TextFile file;
     private final TextOptions options;
-    private final double[] sums;
-    private final double[] absoluteSums;
-    private final long[] nonzeroCounts;
+    private final int columnCount;
+    private final List<ColumnSums> sumsByNotation;
+
+    /** The {@link #findLabel labels} that a row without a sum has had, as a supplier named Total does. */
+    private final Set<String> dataLabels = new HashSet<>();
+
+    /** Such a label may be a name, and beside many signed fractions any small value is within the worst rounding error of their sum. */
     private boolean hasRepeatedLabel;
 
     CsvTotals(TextFile file, TextOptions options, int columnCount) {
         this.file = file;
         this.options = options;
-        sums = new double[columnCount];
-        absoluteSums = new double[columnCount];
-        nonzeroCounts = new long[columnCount];
+        this.columnCount = columnCount;
+        sumsByNotation = List.of(new ColumnSums(columnCount, '.'), new ColumnSums(columnCount, ','));
     }
 
     /**
-     * Returns the offset of the declared row of totals among {@code lastRows}, which end the file. Fails if the declaration and the rows
-     * leave that open. This may read the file again, whose data starts at {@code dataOffset}.
+     * Returns the offset of the declared row of totals among {@code lastRows}, which end the file. Fails if the file may have other
+     * totals. This may read the file again, whose data starts at {@code dataOffset}.
      */
     OptionalLong findTotalsRow(List<Cells> lastRows, char delimiter, long dataOffset) {
         List<Cells> rows = lastRows.stream()
                 .filter(row -> !listValues(row).stream().allMatch(String::isEmpty))
                 .toList();
-        if (rows.stream().anyMatch(row -> hasWord(row, TOTAL_WORD))) {
-            rejectSubtotals(delimiter, dataOffset);
-        }
-        if (rows.isEmpty()
-                || (!isDeclared() && rows.stream().noneMatch(this::hasLabel) && !endsWithUniqueLabel(rows))) {
+        boolean isDeclared = options.totalsRow() != null;
+        hasRepeatedLabel = !isDeclared
+                && rows.stream().filter(row -> hasTotalLabel(listValues(row))).count() > 1;
+        if (rows.stream().noneMatch(row -> isDeclared || findLabel(listValues(row)) != null)
+                || !addRowsAboveLast(rows, delimiter, dataOffset)) {
             return OptionalLong.empty();
         }
-        hasRepeatedLabel = rows.stream().filter(this::hasLabel).count() > 1;
-        addRows(delimiter, dataOffset, rows.getFirst().offset());
-        for (Cells row : rows.subList(0, rows.size() - 1)) {
-            if (hasLabel(row)
-                    && ((isDeclared() || endsSummedColumns(row, rows))
-                            ? hasSum(row)
-                            : hasSumOfSeveralValues(row) && hasOnlySums(row))) {
-                throw createError(
-                        row,
-                        "this row may hold the totals of those above it, but other rows follow; remove those, or set totalsRow to false in %s to read every row");
-            }
-            addRow(row);
-        }
         Cells lastRow = rows.getLast();
-        boolean isTotalsRow = hasLabel(lastRow) && hasSum(lastRow);
-        if (!isDeclared() && (isTotalsRow || resemblesTotals(rows))) {
+        List<String> values = listValues(lastRow);
+        if (hasTotalLabel(values)
+                && hasSum(values)
+                && sumsByNotation.stream().anyMatch(sums -> sums.hasCertainSum(values))) {
+            if (isDeclared) {
+                return OptionalLong.of(lastRow.offset());
+            }
+            throw file.createError(
+                    lastRow.offset(),
+                    "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them"
+                            .formatted(TextOptions.DECLARATION_FILE_NAME));
+        }
+        if (isDeclared && hasTotalLabel(values) != hasSum(values)) {
             throw createError(
                     lastRow,
-                    "the last row may hold the totals of the others; in %s, set totalsRow to true to skip such rows, or to false to read them");
+                    "the last row may be data, since it has the sum of the others but no cell 'Total', or the reverse");
         }
-        if (isDeclared() && hasLabel(lastRow) != hasSum(lastRow)) {
-            throw createError(
-                    lastRow,
-                    "the last row has the sum of the others but no cell 'Total', or the reverse; correct the row, or set totalsRow to false in %s and filter the totals in the query");
-        }
-        if (isTotalsRow && !hasCertainSum(lastRow)) {
-            throw createError(
-                    lastRow,
-                    "the last row may be data whose number resembles a sum; set totalsRow to false in %s and filter the totals in the query");
-        }
-        return isTotalsRow ? OptionalLong.of(lastRow.offset()) : OptionalLong.empty();
+        requireDataRow(lastRow, values, true);
+        return OptionalLong.empty();
     }
 
-    /**
-     * Returns whether the last of {@code rows} may hold totals with a unit, another label or fewer digits. That is weaker evidence, so each
-     * of its numbers must be a sum or a constant of its column.
-     */
-    private boolean resemblesTotals(List<Cells> rows) {
-        Cells row = rows.getLast();
-        return endsWithUniqueLabel(rows)
-                && listNumberIndexes(row).allMatch(index -> isRoundedSum(row, index) || isConstantColumn(rows, index))
-                && listNumberIndexes(row)
-                        .anyMatch(index -> isRoundedSum(row, index)
-                                && sums[index] != 0
-                                && nonzeroCounts[index] > 1
-                                && !mayBeThirdRowNumber(row, index)
-                                && !mayBeBitMask(row, index));
-    }
-
-    /** Returns whether only the last of {@code rows} has a label, and its other texts do not distinguish it from the rows above. */
-    private boolean endsWithUniqueLabel(List<Cells> rows) {
-        List<String> values = listValues(rows.getLast());
-        return values.stream().anyMatch(CsvTotals::isAnyLabel)
-                && rows.stream()
-                                .filter(row -> listValues(row).stream().anyMatch(CsvTotals::isAnyLabel))
-                                .count()
-                        == 1
-                && IntStream.range(0, values.size())
-                        .filter(index -> isText(values.get(index)) && !isAnyLabel(values.get(index)))
-                        .allMatch(index -> isConstantColumn(rows, index));
-    }
-
-    private static boolean isAnyLabel(String text) {
-        return text.equals(MARGINS_LABEL) || LABEL.matcher(text).matches();
-    }
-
-    private static boolean isText(String value) {
-        return value.chars().anyMatch(Character::isLetter) && parseNumber(value) == null;
-    }
-
-    private boolean isConstantColumn(List<Cells> rows, int index) {
-        return rows.stream()
-                        .map(row -> getValue(row, index))
-                        .filter(text -> !text.isEmpty())
-                        .distinct()
-                        .count()
-                == 1;
-    }
-
-    /** A table of the flags 1, 2 and 4 can end with {@code All,7}. */
-    private boolean mayBeBitMask(Cells row, int index) {
-        return listValues(row).contains(MARGINS_LABEL) && sums[index] == Math.pow(2, (double) nonzeroCounts[index]) - 1;
-    }
-
-    /** Unlike {@link #equalsSum}, it accepts a total that is rounded to an integer or to the digits of a mantissa. */
-    private boolean isRoundedSum(Cells row, int index) {
-        String text = getValue(row, index);
-        Double total = parseNumber(text);
-        if (total == null) {
-            return false;
-        }
-        Matcher scientific = SCIENTIFIC_NUMBER.matcher(text);
-        double unit = scientific.matches()
-                ? getLastDigitValue(scientific.group(1)) * Math.pow(10, Integer.parseInt(scientific.group(2)))
-                : getLastDigitValue(text);
-        double error = Math.abs(total - sums[index]);
-        return error <= Math.abs(total) * MAX_RELATIVE_ERROR && (error <= unit / 2 || equalsSum(row, index));
-    }
-
-    private static double getLastDigitValue(String number) {
-        double unit = getRoundingUnit(number);
-        return unit == 0 ? 1 : unit;
-    }
-
-    /** Returns whether no later one of {@code rows} has a number below a sum of {@code row}, as in a footer. */
-    private boolean endsSummedColumns(Cells row, List<Cells> rows) {
-        return rows.stream()
-                .filter(other -> other.offset() > row.offset())
-                .flatMapToInt(this::listNumberIndexes)
-                .noneMatch(index -> equalsSum(row, index));
-    }
-
-    /**
-     * Skipping a row needs more evidence than refusing it. A match is insufficient if it needs the worst case of many rounding errors, if
-     * it may be the row number 3, or if it is a zero beside other values.
-     */
-    private boolean hasCertainSum(Cells row) {
-        long valueCount =
-                listValues(row).stream().filter(text -> !text.isEmpty()).count();
-        boolean hasOtherText = valueCount > listNumberIndexes(row).count() + 1;
-        return listNumberIndexes(row)
-                .filter(index -> equalsSum(row, index) && isNearSum(row, index))
-                .anyMatch(index -> hasOnlySums(row)
-                        ? nonzeroCounts[index] > 0 || !hasOtherText
-                        : nonzeroCounts[index] > 1 && !mayBeThirdRowNumber(row, index));
-    }
-
-    private boolean mayBeThirdRowNumber(Cells row, int index) {
-        return nonzeroCounts[index] == 2
-                && sums[index] == 3
-                && listValues(row).subList(0, index).stream().noneMatch(LABEL.asMatchPredicate());
-    }
-
-    /** Independent rounding errors grow with the square root of their number. */
-    private boolean isNearSum(Cells row, int index) {
-        String text = getValue(row, index);
-        Double total = parseNumber(text);
-        double likelyError = getRoundingUnit(text) * Math.sqrt(nonzeroCounts[index] + 1.0);
-        return total != null
-                && Math.abs(total - sums[index])
-                        <= Math.max(likelyError, Math.abs(total) / 10) + absoluteSums[index] * 1e-9;
-    }
-
-    /** Returns the value of the last digit of a fraction, or 0 for an integer. */
-    private static double getRoundingUnit(String number) {
-        int pointIndex = Math.max(number.indexOf('.'), number.indexOf(','));
-        return pointIndex < 0 ? 0 : Math.pow(10, pointIndex + 1 - number.length());
-    }
-
-    /**
-     * Fails if the file is a report with subtotals. Since a name can have {@link #TOTAL_WORD} and match a sum by chance, the search ends at
-     * the first such row whose numbers are not the sums of its group, and it needs two matches or the word "Subtotal".
-     */
-    private void rejectSubtotals(char delimiter, long dataOffset) {
+    /** Returns false, possibly early, if none of {@code lastRows} can hold totals. */
+    private boolean addRowsAboveLast(List<Cells> lastRows, char delimiter, long dataOffset) {
         try (TextFile reopenedFile = file.reopen()) {
             CsvTokenizer tokenizer = new CsvTokenizer(reopenedFile, delimiter);
-            CsvTotals group = new CsvTotals(file, options, sums.length);
-            int matchCount = 0;
-            for (Cells row = tokenizer.readRow(); row != null; row = tokenizer.readRow()) {
+            long endOffset = lastRows.getLast().offset();
+            for (Cells row = tokenizer.readRow(); row != null && row.offset() < endOffset; row = tokenizer.readRow()) {
                 ThreadControl.yieldIfNeeded();
                 if (row.offset() < dataOffset) {
                     continue;
                 }
-                if (!hasWord(row, TOTAL_WORD)) {
-                    group.addRow(row);
-                    continue;
+                List<String> values = listValues(row);
+                String label = findLabel(values);
+                if (label != null) {
+                    requireDataRow(
+                            row, values, row.offset() >= lastRows.getFirst().offset());
+                    if (dataLabels.add(label)
+                            && options.totalsRow() == null
+                            && lastRows.stream().noneMatch(other -> isCandidate(listValues(other), true))) {
+                        return false;
+                    }
                 }
-                boolean isExplicit = hasWord(row, SUBTOTAL_WORD);
-                group.hasRepeatedLabel = !isExplicit;
-                if (!group.hasOnlySums(row)) {
-                    return;
-                }
-                if (group.hasSumOfSeveralValues(row) && (++matchCount > 1 || isExplicit)) {
-                    throw createError(
-                            row,
-                            "this row may hold the subtotals of those above it; remove such rows, or set totalsRow to false in %s and filter them in the query");
-                }
-                group = new CsvTotals(file, options, sums.length);
+                sumsByNotation.forEach(sums -> sums.addRow(values));
             }
+        }
+        return true;
+    }
+
+    private void requireDataRow(Cells row, List<String> values, boolean isNearEnd) {
+        if (isCandidate(values, isNearEnd) && hasSum(values)) {
+            throw createError(row, "this row may be data, or hold the totals or subtotals of those above it");
         }
     }
 
-    private boolean hasWord(Cells row, Pattern word) {
-        return listValues(row).stream().anyMatch(word.asPredicate());
+    /**
+     * The sum of all rows above is in a report's first subtotal, and in its total near the end. Comparing no other rows keeps a frequent
+     * name from matching by chance.
+     */
+    private boolean isCandidate(List<String> values, boolean isNearEnd) {
+        String label = findLabel(values);
+        return label != null && (!dataLabels.contains(label) || (isNearEnd && hasTotalLabel(values)));
     }
 
-    private BobbinException createError(Cells row, String format) {
-        return file.createError(row.offset(), format.replace("%s", TextOptions.DECLARATION_FILE_NAME));
+    private boolean hasSum(List<String> values) {
+        return sumsByNotation.stream().anyMatch(sums -> sums.hasSum(values, hasRepeatedLabel));
     }
 
-    private boolean isDeclared() {
-        return options.totalsRow() != null;
+    private static boolean hasTotalLabel(List<String> values) {
+        return values.stream().anyMatch(TOTAL_LABEL.asMatchPredicate());
+    }
+
+    /** Returns the row's label without the name of a group, so that a file has only a few distinct ones. */
+    private static @Nullable String findLabel(List<String> values) {
+        String label = null;
+        for (String value : values) {
+            if (SUBTOTAL_WORD.matcher(value).find()) {
+                return "subtotal";
+            }
+            if (TOTAL_LABEL.matcher(value).matches()) {
+                label = value.toLowerCase(Locale.ROOT);
+            } else if (label == null && TOTAL_WORD.matcher(value).find()) {
+                label = "group total";
+            }
+        }
+        return label;
     }
 
     /** Returns the stripped cells of {@code row}, with the empty string for NULL. */
     private List<String> listValues(Cells row) {
-        return IntStream.range(0, sums.length)
-                .mapToObj(index -> getValue(row, index))
+        return IntStream.range(0, columnCount)
+                .mapToObj(index -> index < row.getCount() ? row.getText(index).strip() : "")
+                .map(text -> options.nullValues().contains(text) ? "" : text)
                 .toList();
     }
 
-    private String getValue(Cells row, int index) {
-        String text = index < row.getCount() ? row.getText(index).strip() : "";
-        return options.nullValues().contains(text) ? "" : text;
-    }
-
-    /** Returns whether {@code row} has a label such as "Total". Without a declaration, that must be its only text. */
-    private boolean hasLabel(Cells row) {
-        List<String> texts = listValues(row).stream().filter(CsvTotals::isText).toList();
-        return (isDeclared() || texts.size() == 1) && texts.stream().anyMatch(LABEL.asMatchPredicate());
-    }
-
-    /** A zero or a repeated value matches by chance, so it counts only if no other number contradicts it. */
-    private boolean hasSum(Cells row) {
-        return hasSumOfSeveralValues(row) || hasOnlySums(row);
-    }
-
-    private boolean hasSumOfSeveralValues(Cells row) {
-        return listNumberIndexes(row)
-                .anyMatch(index -> equalsSum(row, index) && sums[index] != 0 && nonzeroCounts[index] > 1);
-    }
-
-    private boolean hasOnlySums(Cells row) {
-        return listNumberIndexes(row).findAny().isPresent()
-                && listNumberIndexes(row).allMatch(index -> equalsSum(row, index));
-    }
-
-    private IntStream listNumberIndexes(Cells row) {
-        return IntStream.range(0, sums.length).filter(index -> parseNumber(getValue(row, index)) != null);
-    }
-
-    private void addRows(char delimiter, long startOffset, long endOffset) {
-        try (TextFile reopenedFile = file.reopen()) {
-            CsvTokenizer tokenizer = new CsvTokenizer(reopenedFile, delimiter);
-            for (Cells row = tokenizer.readRow(); row != null && row.offset() < endOffset; row = tokenizer.readRow()) {
-                ThreadControl.yieldIfNeeded();
-                if (row.offset() >= startOffset) {
-                    addRow(row);
-                }
-            }
-        }
-    }
-
-    private void addRow(Cells row) {
-        for (int index = 0; index < Math.min(sums.length, row.getCount()); index++) {
-            Double value = parseNumber(getValue(row, index));
-            if (value != null) {
-                sums[index] += value;
-                absoluteSums[index] += Math.abs(value);
-                nonzeroCounts[index] += value == 0 ? 0 : 1;
-            }
-        }
-    }
-
-    /** A spreadsheet adds fractions before it rounds them, so each of them may be off by half of the total's last digit. */
-    private boolean equalsSum(Cells row, int index) {
-        String text = getValue(row, index);
-        Double total = parseNumber(text);
-        double roundingError = (nonzeroCounts[index] + 1) * getRoundingUnit(text) / 2;
-        if (total == null) {
-            return false;
-        }
-        // Beside many signed fractions, any value is within the rounding error of their sum.
-        // A repeated label may be a name.
-        double tolerance =
-                isDeclared() || !hasRepeatedLabel ? roundingError : Math.min(roundingError, Math.abs(total) / 10);
-        return Math.abs(total - sums[index]) <= tolerance + absoluteSums[index] * 1e-9;
-    }
-
-    private static @Nullable Double parseNumber(String text) {
-        Double value = Doubles.tryParse(text.replace(',', '.'));
-        return value != null && Double.isFinite(value) ? value : null;
+    private BobbinException createError(Cells row, String cause) {
+        return file.createError(row.offset(), cause + "; " + FILTER_REMEDY);
     }
 }

@@ -22,6 +22,8 @@ final class NumberInference {
     private final Set<String> integers = new HashSet<>();
 
     private boolean fitsDouble = true;
+    private boolean hasDecimalPoint;
+    private boolean isAmbiguousBesideDecimalComma;
     private int maxIntegerDigitCount;
     private int maxScale;
     private int minScale = Integer.MAX_VALUE;
@@ -30,6 +32,7 @@ final class NumberInference {
     /** @param mayBeCode false if the file's syntax says that this is a number */
     void addNumber(NumberText number, boolean mayBeCode) {
         notations.add(number.notation());
+        hasDecimalPoint = hasDecimalPoint || !mayBeCode || DigitGrouping.hasDecimalPoint(number.text());
         fitsDouble = fitsDouble && number.fitsDouble();
         maxIntegerDigitCount = Math.max(maxIntegerDigitCount, number.integerDigitCount());
         maxScale = Math.max(maxScale, number.scale());
@@ -42,9 +45,28 @@ final class NumberInference {
         }
     }
 
+    /** Registers that the file of the numbers added so far may have decimal commas. */
+    void addDecimalComma() {
+        isAmbiguousBesideDecimalComma = mayEveryPointGroupDigits();
+    }
+
+    /** See {@link TextColumn#mayGroupDigits}. Grouped integers, unlike fractions of a fixed scale, have no point below 1,000. */
+    boolean mayGroupDigits() {
+        return isAmbiguousBesideDecimalComma
+                || (mayEveryPointGroupDigits()
+                        && notations.contains(NumberText.Notation.INTEGER)
+                        && maxIntegerDigitCount <= 3);
+    }
+
+    private boolean mayEveryPointGroupDigits() {
+        return notations.contains(NumberText.Notation.FRACTION) && !hasDecimalPoint;
+    }
+
     void addAll(NumberInference other) {
         notations.addAll(other.notations);
         fitsDouble &= other.fitsDouble;
+        hasDecimalPoint |= other.hasDecimalPoint;
+        isAmbiguousBesideDecimalComma |= other.isAmbiguousBesideDecimalComma;
         maxIntegerDigitCount = Math.max(maxIntegerDigitCount, other.maxIntegerDigitCount);
         maxScale = Math.max(maxScale, other.maxScale);
         minScale = Math.min(minScale, other.minScale);

@@ -16,9 +16,15 @@ import java.util.Optional;
  * @param type has {@code unknown} in place of each {@code varchar} of which the sample has no value
  * @param inferred whether the type comes from a sample. Such a column refuses a value that would have changed its type, as {@code 02134} would.
  * @param paddedScale the number of fractional digits to which the sample pads numbers with zeros, or {@link #ANY_SCALE}
+ * @param mayGroupDigits whether the sample leaves open if {@code 1.234} in a CSV file is a fraction or the integer 1234
  */
-public record TextColumn(String name, Type type, boolean inferred, int paddedScale) {
+public record TextColumn(String name, Type type, boolean inferred, int paddedScale, boolean mayGroupDigits) {
     public static final int ANY_SCALE = 0;
+
+    /** Creates a column of which a sample says no more than its type. */
+    public static TextColumn of(String name, Type type, boolean inferred) {
+        return new TextColumn(name, type, inferred, ANY_SCALE, false);
+    }
 
     /** Returns the value that {@code text} spells in {@code valueType}, which is the column's type or a part of it. */
     Optional<Value> parseValue(Type valueType, String text) {

@@ -64,6 +64,11 @@ public final class TypeInference {
         }
     }
 
+    /** See {@link NumberInference#addDecimalComma}. */
+    void addDecimalComma() {
+        numbers.addDecimalComma();
+    }
+
     /** Registers an object, whose values the caller then adds to {@link #getField}. */
     void addObject(Set<String> keys) {
         kinds.add(Kind.OBJECT);
@@ -110,7 +115,7 @@ public final class TypeInference {
     /** @param complete whether every row of the table was inspected */
     public TextColumn toColumn(String name, boolean complete) {
         Type type = getType(complete, complete ? VarcharType.VARCHAR : SimpleType.UNKNOWN);
-        return new TextColumn(name, type, true, numbers.getPaddedScale(complete));
+        return new TextColumn(name, type, true, numbers.getPaddedScale(complete), numbers.mayGroupDigits());
     }
 
     /** Returns the SQL type, in which a column or field without values is {@code varchar}. */

@@ -1,7 +1,9 @@
 package dev.bobbin.formats.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileEntry;
@@ -17,13 +19,14 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a file is divided into ranges, they return each of its rows once. */
 class RowRangeTest {
-    private static final TextOptions OPTIONS = new TextOptions(",", true, null, null, List.of(), List.of());
+    private static final TextOptions OPTIONS = new TextOptions(",", true, null, null, null, null, List.of(), List.of());
 
     @TempDir
     Path root;
@@ -69,6 +72,20 @@ class RowRangeTest {
                         .toList());
     }
 
+    @Test
+    void rangeThatEndsWithARowOfDelimitersFindsTheRecordAfterIt() throws IOException {
+        String start = "a,b\n" + "x,y\n".repeat(200) + ",\n";
+        LocalStorage storage = new LocalStorage();
+        FileEntry entry = storage.describeFile(
+                Files.writeString(root.resolve("data"), start + "x,y\n").toString());
+        try (TextFile file = new TextFile(storage, entry)) {
+            TextOptions options = new TextOptions(",", true, null, false, null, null, List.of(), List.of());
+            CsvRecords records = new CsvRecords(file, options, new RowRange(0, start.length()));
+            assertThatThrownBy(() -> Iterators.size(records))
+                    .hasMessageContaining("line 202: the row has only delimiters");
+        }
+    }
+
     private List<List<Value>> readRanges(
             CharSequence text,
             List<String> names,
@@ -84,8 +101,7 @@ class RowRangeTest {
             try (TextFile file = new TextFile(storage, entry)) {
                 opener.apply(file, new RowRange(start, end))
                         .forEachRemaining(row -> rows.add(names.stream()
-                                .map(name -> row.findValue(
-                                                new TextColumn(name, VarcharType.VARCHAR, false, TextColumn.ANY_SCALE))
+                                .map(name -> row.findValue(TextColumn.of(name, VarcharType.VARCHAR, false))
                                         .orElseThrow())
                                 .toList()));
             }

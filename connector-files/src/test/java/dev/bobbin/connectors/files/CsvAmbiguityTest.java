@@ -1,0 +1,114 @@
+package dev.bobbin.connectors.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bytes that two writers use with different meanings are refused, and a declaration selects either meaning. {@code ~} is a line break. */
+class CsvAmbiguityTest extends TextTableFixture {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a,b~1,x~,~2,y        | 3 | 1,x~2,y | 1,x~NULL,NULL~2,y
+            a;b~;~1;x~~          | 2 | 1,x     | NULL,NULL~1,x
+            a,b,c~,~~ , ,~1,x,y  | 4 | 1,x,y   | NULL,NULL,NULL~1,x,y
+            "a","b"~"",""~"x","" | 2 | x,NULL  | NULL,NULL~x,NULL
+            """)
+    void rowOfOnlyDelimitersNeedsADeclaration(String text, int line, String rowsIfSkipped, String rowsIfRead)
+            throws IOException {
+        assertRefused(text, line, "only delimiters", "skipEmptyRows");
+        assertThat(formatDeclaredRows("{\"skipEmptyRows\": true}")).isEqualTo(rowsIfSkipped);
+        assertThat(formatDeclaredRows("{\"skipEmptyRows\": false}")).isEqualTo(rowsIfRead);
+    }
+
+    @Test
+    void delimitersBelowTheLastRecordArePaddingUnlessDeclared() throws IOException {
+        writeFile("a.csv", "a,b\n1,x\n,\n,\n");
+        assertThat(formatRows()).isEqualTo("1,x");
+        assertThat(formatDeclaredRows("{\"skipEmptyRows\": false}")).isEqualTo("1,x~NULL,NULL~NULL,NULL");
+    }
+
+    @Test
+    void paddingHidesNoTotal() throws IOException {
+        assertRefused("a,b~x,1~y,4~Total,5~" + ",~".repeat(500), 4, "totals", "totalsRow");
+    }
+
+    @Test
+    void refusesARowOfOnlyDelimitersAfterTheInspectedRows() throws IOException {
+        assertRefused("a,b~" + "1,x~".repeat(60_000) + ",~2,y", 60_002, "only delimiters", "skipEmptyRows");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            city~Leeds~""~York         | Leeds~NULL~York | Leeds~~York
+            "id","city"~1,"Leeds"~2,"" | 1,Leeds~2,NULL  | 1,Leeds~2,
+            """)
+    void quotedNullOfPandasNeedsADeclaration(String text, String rowsIfNull, String rowsIfEmpty) throws IOException {
+        assertRefused(text, 3, "column city may be NULL", "quotedEmptyIsNull");
+        assertThat(formatDeclaredRows("{\"quotedEmptyIsNull\": true}")).isEqualTo(rowsIfNull);
+        assertThat(formatDeclaredRows("{\"nullValues\": [\"\"]}")).isEqualTo(rowsIfNull);
+        assertThat(formatDeclaredRows("{\"quotedEmptyIsNull\": false}")).isEqualTo(rowsIfEmpty);
+    }
+
+    @Test
+    void declarationKeepsEmptyStringsInAFileThatQuotesEveryCell() throws IOException {
+        writeFile("a.csv", "\"a\",\"b\"\n\"x\",\"\"\n\"\",\"\"\n");
+        assertThat(formatDeclaredRows("{\"quotedEmptyIsNull\": false}")).isEqualTo("x,~,");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            n~950~1.234                       | 3 | 950.0~1.234           | 950~1.234
+            n;b~1.234;0.125                   | 2 | 1.234,0.125           | 1.234,0.125
+            n,stops~10.234,"3,7"~9.567,"4,12" | 2 | 10.234,3,7~9.567,4,12 | 10.234,3,7~9.567,4,12
+            n,ids~10.234,"3,7"~9.567,12       | 2 | 10.234,3,7~9.567,12   | 10.234,3,7~9.567,12
+            n,ids~10.230,"3,7"~9.567,"1,2,3"  | 2 | 10.23,3,7~9.567,1,2,3 | 10.230,3,7~9.567,1,2,3
+            n\tkg~5.000\t2,25~1.234\t3        | 2 | 5.0,2,25~1.234,3      | 5.000,2,25~1.234,3
+            n\tkg~950\t2,25~1.234\t3          | 3 | 950.0,2,25~1.234,3    | 950,2,25~1.234,3
+            n\tkg~5.678\t2,25~1.234\t3,5      | 2 | 5.678,2,25~1.234,3,5  | 5.678,2,25~1.234,3,5
+            n,price~2.500,"12,50"             | 2 | 2.5,12,50             | 2.500,12,50
+            """)
+    void pointThatMayGroupDigitsNeedsADeclaration(String text, int line, String rowsIfDouble, String rowsIfText)
+            throws IOException {
+        assertRefused(text, line, "thousands separator", "declare the column");
+        assertThat(formatDeclaredRows("{\"columns\": {\"n\": \"double\"}}")).isEqualTo(rowsIfDouble);
+        assertThat(formatDeclaredRows("{\"columns\": {\"n\": \"varchar\"}}")).isEqualTo(rowsIfText);
+    }
+
+    @Test
+    void decimalPointOfOneFileAppliesToOthersUnlessTheyHaveDecimalCommas() throws IOException {
+        writeFile("b.csv", "n,kg\n2.5,1\n");
+        writeFile("a.csv", "n,kg\n950,2\n1.234,3\n");
+        assertThat(formatRows().split("~", -1)).containsExactlyInAnyOrder("950.0,2", "1.234,3", "2.5,1");
+
+        assertRefused("n,kg~950,2~1.234,\"3,5\"", 3, "thousands separator", "declare the column");
+        assertRefused(
+                "n;kg~" + "950;2~".repeat(30_000) + "1.234;3", 30_002, "thousands separator", "declare the column");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Leeds", "eBay"})
+    void firstRowOfWordsAndYearsNeedsADeclaration(String word) throws IOException {
+        String rows = "York,870,905~Bath,3400,3512";
+        assertRefused(word + ",2019,2020~" + rows, 1, "expected a header", "set header");
+        assertThat(formatDeclaredRows("{\"header\": true}")).isEqualTo(rows);
+        assertThat(formatDeclaredRows(
+                        "{\"header\": false, \"columns\": {\"a\": \"varchar\", \"b\": \"int\", \"c\": \"int\"}}"))
+                .isEqualTo(word + ",2019,2020~" + rows);
+    }
+
+    private void assertRefused(String text, int line, String cause, String remedy) throws IOException {
+        Path file = writeFile("a.csv", text.replace('~', '\n'));
+        assertThatThrownBy(this::readRows)
+                .hasMessageContainingAll(file + ", line " + line + ":", cause, remedy, "_schema.json");
+    }
+
+    private String formatDeclaredRows(String declaration) throws IOException {
+        writeFile("_schema.json", declaration);
+        return formatRows();
+    }
+}
