@@ -39,10 +39,6 @@
     </dependency>
     <dependency>
       <groupId>dev.bobbin</groupId>
-      <artifactId>bobbin-filesystem</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.bobbin</groupId>
       <artifactId>bobbin-connector-files</artifactId>
       <scope>test</scope>
     </dependency>

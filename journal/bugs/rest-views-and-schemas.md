@@ -1,4 +1,4 @@
-# A delayed or repeated REST request changes a view or a schema again (open)
+# A repeated REST request changed a view or a schema again
 
 - **Found by:** the project's own review, which had recorded it as a limit.
 - **Symptom:** A request that arrives after its statement was repeated overwrites a later replacement of a view, or revives a dropped
@@ -17,12 +17,15 @@
 - **Considered:** A view with a new UUID for each replacement would fail the delayed request, but needs a drop and a rename, between which
   the view is missing, and loses its grants. Adding a version and then selecting it by ID still lets the second request arrive late. A view
   could be created under a temporary name, but would then need the right to rename and get a location derived from that name, and a schema
-  cannot be renamed. Reporting every creation without a trace as unknown would fail each one whose request was merely lost. The optional
-  `Idempotency-Key` header deduplicates one request only on a server that implements it.
-- **Why no fix is possible:** After a creation and a drop, the server is in the state that it had before both. It must accept the
-  creation in that state, and a delayed copy is the same request, which no client can recall. A leader that is paused after its last check
-  is such a delay. Likewise, a successor reads the same catalog whether the request was lost, or applied and then undone, and must repeat
-  it in the first case. A replacement names only the view's UUID, which a later replacement keeps.
-- **Effect:** No table, row or file is lost. An overwritten view keeps the later text in its version history.
-- **Cost:** None, since nothing changed.
-- **Test:** `RestProtocolLimitTest`, marked as expected to fail.
+  cannot be renamed.
+- **Fix:** Such a request is sent once. A call that follows any earlier commit permit only looks for the effect, and the statement ends with
+  `COMMIT_OUTCOME_UNKNOWN` if none appears. No copy is then in flight when a creation or replacement is confirmed.
+- **The library repeats too:** Its HTTP client repeats a DELETE after any I/O error or status 5xx, and a POST after 503 with `Retry-After`.
+  It refuses `rest.client.max-retries=0`, so `UnconditionalRequest` sends these requests through the JDK's client, each on a new connection.
+- **Idempotency keys:** The specification has a server replay its 2xx and 4xx responses for a UUIDv7 key, within `idempotency-key-lifetime`.
+  One call repeats the same bytes for at most half of that time, and accepts only a success, since 409 can mean "in progress". A key that a
+  successor derives was rejected: it knows neither the time of the first use nor whether a stored conflict has used the key up.
+- **What remains:** The one request of a statement without an outcome can arrive after later statements, as can any request without a
+  response. The drop of a schema counts as applied once the schema is absent, even if another client dropped it.
+- **Cost:** A lost request, or a failover between the permit and the request, used to be repeated, and now ends as unknown.
+- **Test:** `UnconditionalRequestTest`.

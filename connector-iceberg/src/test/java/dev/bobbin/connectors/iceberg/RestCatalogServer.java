@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg;
 
+import com.google.common.base.Strings;
 import dev.bobbin.filesystem.LocalStorage;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServletRequest;
@@ -15,8 +16,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -25,6 +28,8 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.rest.RESTCatalogAdapter;
 import org.apache.iceberg.rest.RESTCatalogServlet;
+import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.ConfigResponseParser;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;
@@ -47,6 +52,9 @@ public final class RestCatalogServer implements AutoCloseable {
     private final AtomicInteger misroutedCount = new AtomicInteger();
     private volatile ToIntFunction<String> readStatus = _ -> 0;
     private final AtomicInteger purgeCount = new AtomicInteger();
+
+    private final List<String> changeKeys = new CopyOnWriteArrayList<>();
+    private volatile boolean offersIdempotencyKeys;
 
     public RestCatalogServer(Path database, Path warehouse) throws Exception {
         backend.initialize(
@@ -112,6 +120,18 @@ public final class RestCatalogServer implements AutoCloseable {
         readStatus = status;
     }
 
+    /** Affects the clients that connect afterward. */
+    public void offerIdempotencyKeys() {
+        offersIdempotencyKeys = true;
+    }
+
+    /** Returns the idempotency key, or an empty string, of each POST and DELETE since the last call. */
+    public List<String> drainChangeKeys() {
+        List<String> keys = List.copyOf(changeKeys);
+        changeKeys.clear();
+        return keys;
+    }
+
     public int getPurgeCount() {
         return purgeCount.get();
     }
@@ -151,6 +171,14 @@ public final class RestCatalogServer implements AutoCloseable {
                 response.getWriter().print(remainingCount % 2 == 0 ? "no route" : "");
                 return;
             }
+            if (offersIdempotencyKeys && request.getRequestURI().endsWith("/config")) {
+                response.getWriter()
+                        .print(ConfigResponseParser.toJson(ConfigResponse.builder()
+                                .withOverride("view-endpoints-supported", "true")
+                                .withIdempotencyKeyLifetime("PT30M")
+                                .build()));
+                return;
+            }
             int injectedStatus;
             try {
                 injectedStatus = request.getMethod().equals("GET") ? readStatus.applyAsInt(request.getRequestURI()) : 0;
@@ -166,6 +194,7 @@ public final class RestCatalogServer implements AutoCloseable {
                 return;
             }
             if (!Set.of("GET", "HEAD").contains(request.getMethod())) {
+                changeKeys.add(Strings.nullToEmpty(request.getHeader("Idempotency-Key")));
                 beforeChange.getAndSet(() -> {}).run();
                 if (refusalCount.getAndDecrement() > 0) {
                     response.setStatus(refusalStatus);

@@ -5,18 +5,18 @@ import dev.bobbin.coordinator.mount.MountMessage.GetDirectoryView;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
-import dev.bobbin.filesystem.FileStorage;
-import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.rpc.Incoming;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.io.MountChecks;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
 /** Compares this coordinator's file system with those of the other coordinators. */
 public final class CatalogMounts implements MountChecks, AutoCloseable {
@@ -65,12 +65,18 @@ public final class CatalogMounts implements MountChecks, AutoCloseable {
     }
 
     private static DirectoryView readDirectoryView(Path directory) {
-        boolean exists = Files.isDirectory(directory);
-        return new DirectoryView(
-                exists,
-                !exists
-                        || new LocalStorage()
-                                .listDirectories(directory.toString()).stream().allMatch(FileStorage::isHidden));
+        if (!Files.isDirectory(directory)) {
+            return new DirectoryView(false, true);
+        }
+        try (Stream<Path> children = Files.list(directory)) {
+            return new DirectoryView(
+                    true,
+                    children.filter(Files::isDirectory)
+                            .allMatch(child -> child.getFileName().toString().matches("(?s)[._].*")));
+        } catch (IOException e) {
+            throw new BobbinException(
+                    ConnectorErrorCode.STORAGE_ERROR, "Failed to list %s: %s".formatted(directory, e), e);
+        }
     }
 
     private List<DirectoryView> fetchDirectoryViews(Path directory) {

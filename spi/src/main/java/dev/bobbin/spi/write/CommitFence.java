@@ -12,4 +12,20 @@ public interface CommitFence {
     default boolean mayHavePassed() {
         return true;
     }
+
+    /** Returns this fence for a step of the change that no other call has reached. */
+    default CommitFence forFirstCall() {
+        CommitFence fence = this;
+        return new CommitFence() {
+            @Override
+            public void checkLeadership() {
+                fence.checkLeadership();
+            }
+
+            @Override
+            public boolean mayHavePassed() {
+                return false;
+            }
+        };
+    }
 }

@@ -382,10 +382,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public ChangeHandle beginCreateView(String key, String schema, String name, View view, SaveMode mode) {
         QualifiedName viewName = new QualifiedName(schema, name);
         calls.run("prepare view " + viewName, () -> metastore.get().checkViewsSupported());
-        String metadataLocation = findViewMetadata(viewName)
-                .map(ViewMetadata::metadataFileLocation)
-                .orElse(null);
-        return createHandle(key, viewName, new ViewChange.CreateView(viewName, metadataLocation, view, mode));
+        return createHandle(key, viewName, new ViewChange.CreateView(viewName, view, mode));
     }
 
     @Override
@@ -416,8 +413,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public ChangeHandle beginCommentView(String key, String schema, String name, TableAlteration.SetComment comment) {
         QualifiedName viewName = new QualifiedName(schema, name);
         ViewMetadata view = getViewMetadata(viewName);
-        return createHandle(
-                key, viewName, new ViewChange.CommentView(viewName, view.metadataFileLocation(), view.uuid(), comment));
+        return createHandle(key, viewName, new ViewChange.CommentView(viewName, view.uuid(), comment));
     }
 
     @Override
@@ -461,13 +457,20 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
             return new CommitResult.Rejected(error.get());
         }
         Map<String, CatalogChange> steps = payload.getSteps(change.idempotencyKey());
+        boolean isCascadeUnfinished = !connected.hasLedger()
+                && payload.change() instanceof SchemaChange.DropSchema drop
+                && calls.call("prepare a commit", () -> drop.hasRemainingDrop(connected));
         Map<String, ChangeOutcome> outcomes = new HashMap<>();
         // With a ledger, the last step commits the others.
         (connected.hasLedger() ? Map.of(change.idempotencyKey(), payload.change()) : steps)
                 .forEach((key, step) -> outcomes.put(
                         key,
                         new Committer(connected, storage, reader, calls, key, step, payload.clientKey())
-                                .commit(decodeFiles(files), fence)));
+                                .commit(
+                                        decodeFiles(files),
+                                        isCascadeUnfinished && dropsExistingSchema(step)
+                                                ? fence.forFirstCall()
+                                                : fence)));
         PeerCatalogs peers = ClusterCatalogs.createForCommit(peerCatalogs.get());
         if (!connected.hasLedger()) {
             FileCleaner cleaner = new FileCleaner(connected, storage, peers);
@@ -500,6 +503,10 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         }
         warnings.forEach(warning -> LOG.warn("{}: {}", change.target(), warning));
         return new CommitResult.Committed(outcome.rowCount(), warnings);
+    }
+
+    private boolean dropsExistingSchema(CatalogChange step) {
+        return step instanceof SchemaChange.DropSchema drop && listSchemas().contains(drop.schema());
     }
 
     /** The drops of a schema's tables and views stay committed if the drop of the schema is rejected. */

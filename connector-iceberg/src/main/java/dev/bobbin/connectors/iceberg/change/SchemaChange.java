@@ -62,6 +62,12 @@ public final class SchemaChange {
             return names.isEmpty() ? Optional.empty() : Optional.of(createNotEmptyError());
         }
 
+        /** Returns whether one of {@code drops} is outstanding, which proves that no call has reached the schema's own drop. */
+        public boolean hasRemainingDrop(Metastore metastore) {
+            return drops.reversed().stream()
+                    .anyMatch(drop -> drop instanceof MoveRelation move && move.isAtSource(metastore));
+        }
+
         private BobbinException createNotEmptyError() {
             return new BobbinException(
                     StandardErrorCode.SCHEMA_NOT_EMPTY, "Cannot drop non-empty schema '%s'".formatted(schema));

@@ -14,15 +14,12 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.view.ViewMetadata;
-import org.jspecify.annotations.Nullable;
 
 /** The changes of views. */
 public final class ViewChange {
     private ViewChange() {}
 
-    /** @param metadataLocation the view's metadata file when the change began, or null if there was no view */
-    public record CreateView(QualifiedName name, @Nullable String metadataLocation, View view, SaveMode mode)
-            implements CatalogChange {
+    public record CreateView(QualifiedName name, View view, SaveMode mode) implements CatalogChange {
         @Override
         public CommitDecision decideUpdate(CommitAttempt attempt) {
             Metastore metastore = attempt.metastore();
@@ -45,9 +42,7 @@ public final class ViewChange {
         }
     }
 
-    /** @param metadataLocation the view's metadata file when the change began */
-    public record CommentView(
-            QualifiedName name, @Nullable String metadataLocation, String uuid, TableAlteration.SetComment change)
+    public record CommentView(QualifiedName name, String uuid, TableAlteration.SetComment change)
             implements CatalogChange {
         @Override
         public CommitDecision decideUpdate(CommitAttempt attempt) {

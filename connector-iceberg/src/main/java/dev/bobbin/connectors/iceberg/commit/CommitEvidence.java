@@ -22,7 +22,6 @@ import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.NamedTable;
-import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.filesystem.FileStorage;
 import java.util.List;
@@ -31,8 +30,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.view.ViewMetadata;
-import org.jspecify.annotations.Nullable;
 
 /** Infers the outcome of earlier commit attempts from the catalog's state, for a metastore without a ledger. */
 record CommitEvidence(Metastore metastore, FileStorage storage, String key, CatalogChange change) {
@@ -50,16 +47,17 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
             // statement's.
             case MoveRelation move -> mayHaveSent ? findMoveEffect(move) : Effect.Status.NOT_APPLIED;
             case SchemaChange.DropSchema _ when !mayHaveSent -> Effect.Status.NOT_APPLIED;
+            // A request for a schema or a view has no condition, so one that may have been sent is never sent again.
             case SchemaChange.DropSchema _, SchemaChange.CreateSchema _ ->
-                findTargetEffect().orElse(Effect.Status.NOT_APPLIED);
+                findTargetEffect().orElse(mayHaveSent ? Effect.Status.UNKNOWN : Effect.Status.NOT_APPLIED);
             case TableChange _, ViewChange.CreateView _, ViewChange.CommentView _
             when !mayHaveSent -> findTargetEffect().orElse(Effect.Status.NOT_APPLIED);
             case TableChange tableChange -> {
                 TableIdentity table = tableChange.table();
                 yield findTableEffect(table.searchCatalog(metastore), List.of(table.lastCommitNumber() + 1));
             }
-            case ViewChange.CreateView view -> findViewEffect(view.name(), view.metadataLocation());
-            case ViewChange.CommentView view -> findViewEffect(view.name(), view.metadataLocation());
+            case ViewChange.CreateView _, ViewChange.CommentView _ ->
+                findTargetEffect().or(this::searchViews).orElse(Effect.Status.UNKNOWN);
         };
     }
 
@@ -162,17 +160,6 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
                                     || (relation.isReadable() && Objects.equals(relation.uuid(), move.uuid())));
             return isDropped ? new Effect.Applied(ChangeOutcome.ofDrop(null)) : Effect.Status.UNKNOWN;
         });
-    }
-
-    /** A view has only the key of its last change, so its absence is proof only if the view is as it was at the start. */
-    private Effect findViewEffect(QualifiedName name, @Nullable String startLocation) {
-        Optional<ViewMetadata> current = metastore.findView(name);
-        boolean isUnchanged = current.isEmpty()
-                ? startLocation == null
-                : startLocation != null && startLocation.equals(current.get().metadataFileLocation());
-        return findTargetEffect()
-                .or(this::searchViews)
-                .orElse(isUnchanged ? Effect.Status.NOT_APPLIED : Effect.Status.UNKNOWN);
     }
 
     private Optional<Effect> searchViews() {

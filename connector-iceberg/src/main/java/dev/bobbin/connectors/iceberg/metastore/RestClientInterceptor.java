@@ -4,16 +4,24 @@ import com.google.common.reflect.AbstractInvocationHandler;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.rest.ErrorHandler;
+import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTClient;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.auth.AuthSession;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponse;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +33,35 @@ import org.jspecify.annotations.Nullable;
 final class RestClientInterceptor extends AbstractInvocationHandler {
     private static final ScopedValue<TableMetadata> BASE = ScopedValue.newInstance();
 
+    private static final ScopedValue<UnconditionalRequest> UNCONDITIONAL_REQUEST = ScopedValue.newInstance();
+
     private final RESTClient client;
+    private final URI baseUri;
+    private final AuthSession session;
+    private final Consumer<ConfigResponse> configListener;
 
-    private RestClientInterceptor(RESTClient client) {
+    private RestClientInterceptor(
+            RESTClient client, URI baseUri, AuthSession session, Consumer<ConfigResponse> configListener) {
         this.client = client;
+        this.baseUri = baseUri;
+        this.session = session;
+        this.configListener = configListener;
     }
 
-    static RESTClient wrapClient(RESTClient client) {
-        return Reflection.newProxy(RESTClient.class, new RestClientInterceptor(client));
+    static RESTClient createClient(Map<String, String> properties, Consumer<ConfigResponse> configListener) {
+        URI uri = URI.create(RESTUtil.stripTrailingSlash(properties.get(CatalogProperties.URI)));
+        return Reflection.newProxy(
+                RESTClient.class,
+                new RestClientInterceptor(
+                        HTTPClient.builder(properties).uri(uri).build(), uri, AuthSession.EMPTY, configListener));
     }
 
-    /** @param operations from a catalog whose client is {@linkplain #wrapClient wrapped} */
+    /** Makes {@code request} send the change of {@code libraryCall}. */
+    static void runWithRequest(UnconditionalRequest request, Runnable libraryCall) {
+        ScopedValue.where(UNCONDITIONAL_REQUEST, request).run(libraryCall);
+    }
+
+    /** @param operations from a catalog whose client is from {@link #createClient} */
     static void commitUpdate(TableOperations operations, TableMetadata base, TableMetadata updated) {
         ScopedValue.where(BASE, base).run(() -> operations.commit(base, updated));
     }
@@ -57,9 +83,20 @@ final class RestClientInterceptor extends AbstractInvocationHandler {
                 arguments[index] = new NotFoundFilter(loadsMetadata ? new InvalidMetadataFilter(handler) : handler);
             }
         }
+        RESTClient target = client;
+        if (UNCONDITIONAL_REQUEST.isBound() && List.of("post", "delete").contains(method.getName())) {
+            UNCONDITIONAL_REQUEST.get().setTarget(baseUri, session);
+            target = UNCONDITIONAL_REQUEST.get();
+        }
         try {
-            Object result = method.invoke(client, arguments);
-            return result instanceof RESTClient session ? wrapClient(session) : result;
+            Object result = method.invoke(target, arguments);
+            if (result instanceof ConfigResponse config) {
+                configListener.accept(config);
+            }
+            return result instanceof RESTClient child && arguments[0] instanceof AuthSession childSession
+                    ? Reflection.newProxy(
+                            RESTClient.class, new RestClientInterceptor(child, baseUri, childSession, configListener))
+                    : result;
         } catch (InvocationTargetException e) {
             throw e.getCause();
         }

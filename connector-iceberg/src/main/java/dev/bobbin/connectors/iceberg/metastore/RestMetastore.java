@@ -7,6 +7,8 @@ import com.google.common.collect.Maps;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import java.time.Duration;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +18,6 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTransaction;
-import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -35,7 +36,6 @@ import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NoSuchViewException;
 import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.view.BaseView;
 import org.apache.iceberg.view.ViewBuilder;
@@ -48,9 +48,13 @@ public final class RestMetastore implements Metastore {
     private final SessionCatalog.SessionContext context = SessionCatalog.SessionContext.createEmpty();
     private final RESTSessionCatalog client;
     private final RestLoader loader;
+    private final Duration requestTimeout;
+    private volatile Duration idempotencyKeyLifetime = Duration.ZERO;
 
     /** @param properties with the Iceberg library's property names */
     public RestMetastore(String name, Map<String, String> properties, FileIO files) {
+        requestTimeout =
+                Duration.ofMillis(Long.parseLong(properties.getOrDefault("rest.client.socket-timeout-ms", "30000")));
         client = connectClient(name, properties, files);
         loader = new RestLoader(context, client, timeout -> {
             Map<String, String> changed = new HashMap<>(properties);
@@ -61,14 +65,22 @@ public final class RestMetastore implements Metastore {
         });
     }
 
-    private static RESTSessionCatalog connectClient(String name, Map<String, String> properties, FileIO files) {
+    private RESTSessionCatalog connectClient(String name, Map<String, String> properties, FileIO files) {
         RESTSessionCatalog client = new RESTSessionCatalog(
-                settings -> RestClientInterceptor.wrapClient(HTTPClient.builder(settings)
-                        .uri(settings.get(CatalogProperties.URI))
-                        .build()),
+                settings -> RestClientInterceptor.createClient(
+                        settings, config -> idempotencyKeyLifetime = parseLifetime(config.idempotencyKeyLifetime())),
                 (_, _) -> files);
         client.initialize(name, properties);
         return client;
+    }
+
+    /** A lifetime in weeks, months or years, which {@link Duration} lacks, allows no repetition. */
+    private static Duration parseLifetime(@Nullable String text) {
+        try {
+            return text == null ? Duration.ZERO : Duration.parse(text);
+        } catch (DateTimeParseException _) {
+            return Duration.ZERO;
+        }
     }
 
     @Override
@@ -200,10 +212,27 @@ public final class RestMetastore implements Metastore {
             Swap.Result result = toResult(e);
             return _ -> result;
         }
-        return _ -> send(() -> {
-            request.run();
+        if (update instanceof Update.PutTable) {
+            return _ -> send(() -> {
+                request.run();
+                return Swap.Status.APPLIED;
+            });
+        }
+        return _ -> sendUnconditionally(request);
+    }
+
+    /** It throws only if the request may have an effect, since no later call sends it again. */
+    private Swap.Result sendUnconditionally(Runnable libraryCall) {
+        UnconditionalRequest request = new UnconditionalRequest(requestTimeout, idempotencyKeyLifetime);
+        try {
+            RestClientInterceptor.runWithRequest(request, libraryCall);
             return Swap.Status.APPLIED;
-        });
+        } catch (RuntimeException e) {
+            if (request.mayHaveEffect()) {
+                throw e;
+            }
+            return findResult(e).orElseGet(() -> new Swap.Refused(e));
+        }
     }
 
     /** A drop removes all evidence of such an update, so the table is loaded only after the fence, which can take long. */
@@ -256,15 +285,20 @@ public final class RestMetastore implements Metastore {
 
     /** Throws {@code failure} unless it says that the request had no effect. */
     private static Swap.Result toResult(RuntimeException failure) {
+        return findResult(failure).orElseThrow(() -> failure);
+    }
+
+    private static Optional<Swap.Result> findResult(RuntimeException failure) {
         return switch (failure) {
             case CommitFailedException _, AlreadyExistsException _, NamespaceNotEmptyException _ ->
-                Swap.Status.CONFLICT;
-            case NoSuchTableException _, NoSuchViewException _, NoSuchNamespaceException _ -> Swap.Status.NOT_FOUND;
+                Optional.of(Swap.Status.CONFLICT);
+            case NoSuchTableException _, NoSuchViewException _, NoSuchNamespaceException _ ->
+                Optional.of(Swap.Status.NOT_FOUND);
             case NotAuthorizedException _,
                     ForbiddenException _,
                     BadRequestException _,
-                    UnsupportedOperationException _ -> new Swap.Refused(failure);
-            default -> throw failure;
+                    UnsupportedOperationException _ -> Optional.of(new Swap.Refused(failure));
+            default -> Optional.empty();
         };
     }
 

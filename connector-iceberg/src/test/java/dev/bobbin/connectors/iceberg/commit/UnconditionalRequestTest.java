@@ -1,0 +1,140 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.spi.View;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.SaveMode;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The REST protocol has no condition for the changes of views and schemas, and they leave no trace that outlives a drop. */
+class UnconditionalRequestTest extends CatalogFixture {
+    private static final String UNKNOWN_MESSAGE = "no longer shows whether an earlier commit";
+
+    UnconditionalRequestTest() {
+        super("iceberg-rest");
+    }
+
+    @Test
+    void aSuccessorLeavesTheRequestToAPausedLeader() {
+        Write creation = prepareSchema();
+        var _ = server.drainChangeKeys();
+
+        CommitResult result = first.commit(creation, () -> assertOutcomeUnknown(creation));
+
+        assertThat(result).isInstanceOf(CommitResult.Committed.class);
+        assertThat(server.drainChangeKeys()).containsExactly("");
+        assertThat(second.execute(creation)).isZero();
+    }
+
+    @Test
+    void aSuccessorCreatesNoDroppedViewOrSchemaAgain() {
+        List<Write> creations = List.of(prepareSchema(), prepareView("v", "SELECT 1", SaveMode.FAIL));
+        creations.forEach(first::execute);
+        second.execute(prepareSchemaDrop());
+        second.execute(Write.of(second.catalog().beginDropView(Lakehouse.createKey(), "s", "v")));
+
+        creations.forEach(this::assertOutcomeUnknown);
+
+        assertThat(first.catalog().listSchemas()).containsExactly("s");
+        assertThat(first.catalog().listViews("s")).isEmpty();
+    }
+
+    @Test
+    void aReplacementHasNoOutcomeWhileItsRequestIsInFlight() throws Exception {
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+        Write replacement = prepareView("v", "SELECT 2", SaveMode.REPLACE);
+        var _ = server.drainChangeKeys();
+
+        assertThatThrownBy(() -> first.commit(replacement, server::holdNextChange))
+                .hasMessageContaining("failed to commit");
+        assertOutcomeUnknown(replacement);
+        assertThat(server.drainChangeKeys()).hasSize(1);
+
+        server.deliverHeldChange();
+        assertThat(second.execute(replacement)).isZero();
+    }
+
+    @Test
+    void retryAfterDoesNotRepeatAReplacement() {
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+        Write replacement = prepareView("v", "SELECT 2", SaveMode.REPLACE);
+        server.repeatNextChange(() -> second.execute(prepareView("v", "SELECT 3", SaveMode.REPLACE)));
+
+        assertThatThrownBy(() -> first.execute(replacement)).hasMessageContaining("failed to commit");
+        assertOutcomeUnknown(replacement);
+
+        assertThat(second.catalog().findView("s", "v").map(View::sql)).contains("SELECT 3");
+    }
+
+    @Test
+    void aGatewayTimeoutDoesNotRepeatTheDropOfASchema() {
+        first.execute(prepareSchema());
+        Write drop = prepareSchemaDrop();
+        var _ = server.drainChangeKeys();
+        server.refuseRequests(504, 1);
+
+        assertThatThrownBy(() -> first.execute(drop)).hasMessageContaining("failed to commit");
+        assertOutcomeUnknown(drop);
+
+        assertThat(server.drainChangeKeys()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {401, 404, 429})
+    void repeatsARequestThatTheServerHasRefused(int status) {
+        properties.remove("outage-timeout");
+        server.refuseRequests(status, 2);
+
+        Lakehouse.connect(properties).execute(prepareSchema());
+
+        assertThat(first.catalog().listSchemas()).containsExactly("new", "s");
+    }
+
+    @Test
+    void repeatsARequestUnderTheServersIdempotencyKey() {
+        server.offerIdempotencyKeys();
+        var _ = server.drainChangeKeys();
+        server.repeatNextChange(() -> second.execute(prepareSchemaDrop()));
+
+        assertThat(Lakehouse.connect(properties).execute(prepareSchema())).isZero();
+
+        List<String> keys = server.drainChangeKeys();
+        assertThat(keys).hasSize(3).endsWith(keys.getFirst());
+        assertThat(keys.get(1)).isNotEqualTo(keys.getFirst());
+        assertThat(UUID.fromString(keys.getFirst()).version()).isEqualTo(7);
+        assertThat(first.catalog().listSchemas()).containsExactly("s");
+    }
+
+    @Test
+    void aSuccessorCompletesACascadeThatHasNotReachedItsSchema() {
+        Write drop = Write.of(first.catalog().beginDropSchema(Lakehouse.createKey(), "s", List.of("t")));
+        assertThatThrownBy(() -> first.commit(drop, () -> {
+                    throw new IllegalStateException("not the leader");
+                }))
+                .hasMessage("not the leader");
+
+        second.execute(drop);
+
+        assertThat(first.catalog().listSchemas()).isEmpty();
+    }
+
+    private Write prepareSchema() {
+        return Write.of(first.catalog().beginCreateSchema(Lakehouse.createKey(), "new", SaveMode.FAIL));
+    }
+
+    private Write prepareSchemaDrop() {
+        return Write.of(second.catalog().beginDropSchema(Lakehouse.createKey(), "new", List.of()));
+    }
+
+    private void assertOutcomeUnknown(Write write) {
+        assertThatThrownBy(() -> second.execute(write)).hasMessageContaining(UNKNOWN_MESSAGE);
+    }
+}
