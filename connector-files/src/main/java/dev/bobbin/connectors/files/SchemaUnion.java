@@ -2,6 +2,14 @@ package dev.bobbin.connectors.files;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.bobbin.connectors.ConnectorErrorCode;
+import dev.bobbin.connectors.parquet.ParquetField;
+import dev.bobbin.connectors.parquet.ParquetFooter;
+import dev.bobbin.connectors.parquet.type.StoredTypes;
+import dev.bobbin.connectors.storage.FileEntry;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
@@ -12,7 +20,9 @@ import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.type.StoredTypes;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.Collections;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,13 +30,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** The columns of all files of a table, matched by name, in the order of their first appearance. */
+/**
+ * The columns of all files of a table, matched by name, in the order of their first appearance. Writers choose an arbitrary type for a
+ * column without values, so such a type counts only if no file has a value. The reader still checks each value against the result.
+ */
 final class SchemaUnion {
     private final Map<String, Type> types = new LinkedHashMap<>();
     private final Map<String, FileEntry> definingFiles = new HashMap<>();
 
     private final Map<String, String> conflicts = new HashMap<>();
-    private final Set<ParquetField.Struct> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final SetMultimap<String, Type> fallbackTypes = LinkedHashMultimap.create();
+
+    /** The sets of empty leaves with which each schema has been merged. */
+    private final IdentityHashMap<ParquetField.Struct, Set<BitSet>> mergedSchemas = new IdentityHashMap<>();
+
     private final TableDeclaration declaration;
 
     SchemaUnion(TableDeclaration declaration) {
@@ -34,8 +51,10 @@ final class SchemaUnion {
     }
 
     void addFile(FileEntry file, ParquetFooter footer) {
-        if (mergedSchemas.add(footer.schema())) {
-            footer.getColumns(file).forEach(column -> addColumn(file, column.name(), column.type()));
+        BitSet emptyLeaves = footer.findEmptyLeaves();
+        if (mergedSchemas.computeIfAbsent(footer.schema(), _ -> new HashSet<>()).add(emptyLeaves)) {
+            footer.getColumns(file, emptyLeaves).forEach(column -> addColumn(file, column.name(), column.type()));
+            footer.getColumns(file, new BitSet()).forEach(column -> fallbackTypes.put(column.name(), column.type()));
         }
     }
 
@@ -66,6 +85,13 @@ final class SchemaUnion {
     }
 
     List<Column> getColumns(List<PartitionPath> partitions) {
-        return declaration.resolveColumns(types, partitions);
+        Map<String, Type> partitionTypes =
+                types.containsValue(SimpleType.UNKNOWN) ? PartitionPath.inferTypes(partitions) : Map.of();
+        Map<String, Type> completeTypes = new LinkedHashMap<>(types);
+        for (Map.Entry<String, Type> fallback : Iterables.concat(partitionTypes.entrySet(), fallbackTypes.entries())) {
+            completeTypes.computeIfPresent(
+                    fallback.getKey(), (_, type) -> StoredTypes.completeType(type, fallback.getValue()));
+        }
+        return declaration.resolveColumns(completeTypes, partitions);
     }
 }

@@ -35,7 +35,7 @@ final class ChunkRanges {
 
     private static Value decodeBound(
             byte @Nullable [] bound, SchemaElement element, Type type, WriterCalendar calendar) {
-        if (bound == null) {
+        if (bound == null || !ValueConverter.hasKernel(PrimitiveTypes.getType(element), type)) {
             return Value.NULL;
         }
         FlatVector physical;

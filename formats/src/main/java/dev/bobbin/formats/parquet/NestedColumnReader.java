@@ -3,6 +3,11 @@ package dev.bobbin.formats.parquet;
 import static dev.bobbin.formats.parquet.page.ParquetErrors.checkFormat;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Booleans;
+import dev.bobbin.connectors.parquet.ParquetField.Repetition;
+import dev.bobbin.connectors.parquet.page.ParquetErrors;
+import dev.bobbin.connectors.scan.ColumnSource;
+import dev.bobbin.connectors.storage.InputFile;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
@@ -147,7 +152,20 @@ final class NestedColumnReader implements ColumnReader {
                 return new MapVector(ranges.size(), keys, values, ranges.starts(), ranges.lengths(), nulls);
             });
         }
-        throw new ParquetErrors.TypeMismatchException("%s cannot be read as %s".formatted(field.getType(), type));
+        return createNullAssembler(field, type, enclosing);
+    }
+
+    /** A group can be read as an unrelated {@code type} only where it is null. */
+    private Assembler createNullAssembler(ParquetField field, Type type, Repetition enclosing) {
+        LeafReader leaf = createAssembler(field, field.getType(), enclosing).leaf();
+        return new Assembler(leaf, () -> {
+            boolean[] nulls = findNulls(leaf, enclosing, field.header().definitionLevel());
+            if (Booleans.contains(nulls, false)) {
+                throw new ParquetErrors.TypeMismatchException(
+                        "%s cannot be read as %s".formatted(field.getType(), type));
+            }
+            return ConstantVector.of(type, Value.NULL, nulls.length);
+        });
     }
 
     private Assembler createRowAssembler(ParquetField.Struct struct, RowType type, Repetition enclosing) {

@@ -51,7 +51,13 @@ final class PageCursor implements AutoCloseable {
 
     PageCursor(InputFile file, ParquetFooter.Chunk chunk, ParquetField.Primitive field, Type type) {
         this.field = field;
-        converter = ValueConverter.create(field.element(), type, chunk.calendar());
+        // The dictionary of a categorical column has entries even if no row refers to them.
+        boolean hasOnlyNulls = field.repetitionLevel() == 0
+                && field.header().definitionLevel() == 1
+                && chunk.nullCount() == chunk.valueCount();
+        converter = hasOnlyNulls
+                ? ValueConverter.createForNulls(type)
+                : ValueConverter.create(field.element(), type, chunk.calendar());
         pages = new PageReader(file, chunk);
         unreadValueCount = chunk.valueCount();
         chunkSizeBytes = chunk.uncompressedSizeBytes();

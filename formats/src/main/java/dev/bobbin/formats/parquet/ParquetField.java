@@ -3,9 +3,11 @@ package dev.bobbin.formats.parquet;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.formats.parquet.type.PrimitiveTypes;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -36,7 +38,28 @@ public sealed interface ParquetField {
     Header header();
 
     /** Returns the type that the field has when no table imposes one. */
-    Type getType();
+    default Type getType() {
+        return getType(new BitSet());
+    }
+
+    /** Returns the field's own type, with {@code unknown} for each part that has only {@code emptyLeaves}. */
+    default Type getType(BitSet emptyLeaves) {
+        if (!emptyLeaves.isEmpty() && getLeafIndexes().allMatch(emptyLeaves::get)) {
+            return SimpleType.UNKNOWN;
+        }
+        return switch (this) {
+            case Primitive field -> PrimitiveTypes.getType(field.element());
+            case Ambiguous _ -> VarcharType.VARCHAR;
+            case Struct struct ->
+                new RowType(struct.fields().stream()
+                        .map(field -> new RowType.Field(field.header().name(), field.getType(emptyLeaves)))
+                        .distinct()
+                        .toList());
+            case ListField field -> new ArrayType(field.element().getType(emptyLeaves));
+            case MapField field ->
+                new MapType(field.key().getType(emptyLeaves), field.value().getType(emptyLeaves));
+        };
+    }
 
     default ParquetField withHeader(Header header) {
         return switch (this) {
@@ -61,29 +84,13 @@ public sealed interface ParquetField {
     }
 
     /** @param leafIndex the index of the field's chunk in each row group */
-    record Primitive(Header header, SchemaElement element, int leafIndex, int repetitionLevel) implements ParquetField {
-        @Override
-        public Type getType() {
-            return PrimitiveTypes.getType(element);
-        }
-    }
+    record Primitive(Header header, SchemaElement element, int leafIndex, int repetitionLevel)
+            implements ParquetField {}
 
     /** A field whose name differs from a sibling's only in letter case. Reading it fails. */
-    record Ambiguous(Header header) implements ParquetField {
-        @Override
-        public Type getType() {
-            return VarcharType.VARCHAR;
-        }
-    }
+    record Ambiguous(Header header) implements ParquetField {}
 
     record Struct(Header header, List<ParquetField> fields) implements ParquetField {
-        @Override
-        public Type getType() {
-            return new RowType(fields.stream()
-                    .map(field -> new RowType.Field(field.header().name(), field.getType()))
-                    .distinct()
-                    .toList());
-        }
 
         /** Returns the only field with this lower-case {@code name}. */
         public Optional<ParquetField> findField(String name) {
@@ -93,18 +100,8 @@ public sealed interface ParquetField {
         }
     }
 
-    record ListField(Header header, Repetition repetition, ParquetField element) implements ParquetField {
-        @Override
-        public Type getType() {
-            return new ArrayType(element.getType());
-        }
-    }
+    record ListField(Header header, Repetition repetition, ParquetField element) implements ParquetField {}
 
     record MapField(Header header, Repetition repetition, ParquetField key, ParquetField value)
-            implements ParquetField {
-        @Override
-        public Type getType() {
-            return new MapType(key.getType(), value.getType());
-        }
-    }
+            implements ParquetField {}
 }

@@ -16,6 +16,7 @@ import dev.bobbin.formats.parquet.type.WriterCalendar;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
@@ -55,6 +56,7 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
      * One leaf column of one row group.
      *
      * @param nullCount -1 if unknown
+     * @param claimsOnlyNulls whether the stored null count, trustworthy or not, includes every value
      * @param minimum a lower bound in the PLAIN encoding, or null if there is no trustworthy one; likewise {@code maximum}
      * @param calendar that of its dates or timestamps
      * @param hasHeaderChecksums whether each page header has a {@link ThriftChecksum}
@@ -66,6 +68,7 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
             CompressionCodec codec,
             long valueCount,
             long nullCount,
+            boolean claimsOnlyNulls,
             byte @Nullable [] minimum,
             byte @Nullable [] maximum,
             WriterCalendar calendar,
@@ -94,11 +97,19 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
         }
     }
 
-    /** Returns the top-level fields with their own types. {@code file} is the footer's, for error messages. */
-    public List<Column> getColumns(FileEntry file) {
+    /** Returns the indexes of the leaves in which the file claims to have no value. A file without rows has none in any. */
+    public BitSet findEmptyLeaves() {
+        return schema.getLeafIndexes()
+                .filter(leaf -> rowGroups.stream()
+                        .allMatch(group -> group.chunks().get(leaf).claimsOnlyNulls()))
+                .collect(BitSet::new, BitSet::set, BitSet::or);
+    }
+
+    /** Returns the top-level fields with the types of {@link ParquetField#getType(BitSet)}. {@code file} is the footer's, for error messages. */
+    public List<Column> getColumns(FileEntry file, BitSet emptyLeaves) {
         try {
             return schema.fields().stream()
-                    .map(field -> new Column(field.header().name(), field.getType()))
+                    .map(field -> new Column(field.header().name(), field.getType(emptyLeaves)))
                     .toList();
         } catch (RuntimeException e) {
             throw ParquetErrors.describeFailure(file, "schema", e);
@@ -194,6 +205,7 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
                 column.codec,
                 column.num_values,
                 statistics.isSetNull_count() ? statistics.null_count : -1,
+                column.isSetStatistics() && column.statistics.null_count == column.num_values,
                 statistics.getMin_value(),
                 statistics.getMax_value(),
                 calendar,

@@ -154,6 +154,15 @@ final class Conversions {
         return new Int128Vector(vector.size(), ((LongVector) micros).values(), picos, null);
     }
 
+    /** Converts Gregorian day numbers to timestamps. */
+    static FlatVector toMidnights(FlatVector days, Representation representation) {
+        return toTimestamps(
+                mapLongs(days, day -> Math.multiplyExact(day, MICROS_PER_DAY)),
+                6,
+                representation,
+                WriterCalendar.GREGORIAN);
+    }
+
     static FlatVector toDecimals(FlatVector vector, boolean unsigned, int addedScale, boolean shortDecimal) {
         if (shortDecimal && addedScale == 0 && vector instanceof LongVector) {
             return vector;

@@ -17,6 +17,7 @@ import dev.bobbin.core.type.VarcharType;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 
 /** The rules for a column whose type differs between the files of a table. Only lossless widening is allowed. */
 public final class StoredTypes {
@@ -39,7 +40,7 @@ public final class StoredTypes {
                             .map(value -> new MapType(key, value)));
         }
         if (left instanceof RowType leftRow && right instanceof RowType rightRow) {
-            return mergeRows(leftRow, rightRow);
+            return mergeRows(leftRow, rightRow, StoredTypes::findCommonType);
         }
         if (left instanceof TimestampType first && right instanceof TimestampType second) {
             return first.withZone() == second.withZone()
@@ -53,6 +54,23 @@ public final class StoredTypes {
             return Optional.of(SimpleType.DOUBLE);
         }
         return toDecimal(left).flatMap(first -> toDecimal(right).flatMap(second -> mergeDecimals(first, second)));
+    }
+
+    /** Returns {@code type} with its unknown parts, and the row fields that it lacks, from {@code fallback}. */
+    public static Type completeType(Type type, Type fallback) {
+        if (type instanceof ArrayType(Type element) && fallback instanceof ArrayType(Type fallbackElement)) {
+            return new ArrayType(completeType(element, fallbackElement));
+        }
+        if (type instanceof MapType map && fallback instanceof MapType fallbackMap) {
+            return new MapType(
+                    completeType(map.keyType(), fallbackMap.keyType()),
+                    completeType(map.valueType(), fallbackMap.valueType()));
+        }
+        if (type instanceof RowType row && fallback instanceof RowType fallbackRow) {
+            return mergeRows(row, fallbackRow, (first, second) -> Optional.of(completeType(first, second)))
+                    .orElseThrow();
+        }
+        return type == SimpleType.UNKNOWN ? fallback : type;
     }
 
     /** Returns whether a primitive column that is stored as {@code source} can be read as {@code target}. */
@@ -91,11 +109,12 @@ public final class StoredTypes {
                 : Optional.empty();
     }
 
-    private static Optional<Type> mergeRows(RowType left, RowType right) {
+    private static Optional<Type> mergeRows(
+            RowType left, RowType right, BiFunction<Type, Type, Optional<Type>> fieldMerger) {
         Map<String, Type> types = new LinkedHashMap<>();
         for (RowType.Field field : Iterables.concat(left.fields(), right.fields())) {
             String name = requireNonNull(field.name());
-            Optional<Type> common = findCommonType(types.getOrDefault(name, SimpleType.UNKNOWN), field.type());
+            Optional<Type> common = fieldMerger.apply(types.getOrDefault(name, SimpleType.UNKNOWN), field.type());
             if (common.isEmpty()) {
                 return common;
             }

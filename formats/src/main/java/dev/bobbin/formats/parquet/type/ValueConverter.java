@@ -14,19 +14,37 @@ import dev.bobbin.formats.parquet.page.ParquetErrors.TypeMismatchException;
 import java.util.Collections;
 import org.apache.parquet.format.SchemaElement;
 
-/** Converts non-null values from their physical type to the representation of a SQL type. It keeps their order. */
+/** Converts non-null values from their physical type to the representation of a SQL type. */
 @FunctionalInterface
 public interface ValueConverter {
     ValueConverter IDENTITY = values -> values;
 
     FlatVector convert(FlatVector values);
 
-    /** @throws TypeMismatchException if {@code target} is not the element's type or a wider one */
+    /** Returns the converter for a column that has no value. */
+    static ValueConverter createForNulls(Type target) {
+        return values -> Vector.of(target, Collections.nCopies(values.size(), Value.NULL));
+    }
+
+    /** Returns whether a kernel converts {@code source} to {@code target}. Only such a conversion is known to keep the values' order. */
+    static boolean hasKernel(Type source, Type target) {
+        return source == SimpleType.UNKNOWN
+                || StoredTypes.canRead(source, target)
+                || (target == SimpleType.BIGINT && (Types.isFloatingPoint(source) || source instanceof TimeType))
+                || (source == SimpleType.DATE && target instanceof TimestampType timestamp && !timestamp.withZone());
+    }
+
+    /** The converter throws {@link TypeMismatchException} for a value that {@code target} cannot hold. */
     static ValueConverter create(SchemaElement element, Type target, WriterCalendar calendar) {
         PrimitiveTypes.checkSupported(element);
         Type source = PrimitiveTypes.getType(element);
         if (source == SimpleType.UNKNOWN) {
-            return values -> Vector.of(target, Collections.nCopies(values.size(), Value.NULL));
+            return createForNulls(target);
+        }
+        if (!hasKernel(source, target)) {
+            ValueConverter decoder = create(element, source, calendar);
+            ValueConverter cast = LosslessCast.create(source, target);
+            return values -> cast.convert(decoder.convert(values));
         }
         if (Types.isFloatingPoint(source) && target == SimpleType.BIGINT) {
             return values -> Conversions.toExactLongs(Conversions.toDoubles(values));
@@ -34,8 +52,8 @@ public interface ValueConverter {
         if (source instanceof TimeType && target == SimpleType.BIGINT) {
             return IDENTITY;
         }
-        if (!StoredTypes.canRead(source, target)) {
-            throw new TypeMismatchException("%s cannot be read as %s".formatted(source, target));
+        if (source == SimpleType.DATE && target instanceof TimestampType) {
+            return values -> Conversions.toMidnights(calendar.convertDates(values), target.getRepresentation());
         }
         boolean unsigned = PrimitiveTypes.isUnsigned(element);
         boolean binary = PrimitiveTypes.getPhysicalType(element) == SimpleType.VARBINARY;
