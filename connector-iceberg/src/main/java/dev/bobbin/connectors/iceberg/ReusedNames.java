@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -99,9 +98,7 @@ public record ReusedNames(
 
     private static boolean isMapped(ImportedName name, NameMapping mapping) {
         MappedField field = mapping.find(name.fieldId());
-        return field != null
-                && field.names().stream()
-                        .anyMatch(alias -> alias.toLowerCase(Locale.ROOT).equals(name.lowerCaseName()));
+        return field != null && name.isNameOf(field);
     }
 
     private static SortedMap<Integer, Integer> indexDescendants(TableMetadata table, Set<Integer> fieldIds) {

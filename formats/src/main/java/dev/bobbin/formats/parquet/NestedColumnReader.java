@@ -4,10 +4,6 @@ import static dev.bobbin.formats.parquet.page.ParquetErrors.checkFormat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Booleans;
-import dev.bobbin.connectors.parquet.ParquetField.Repetition;
-import dev.bobbin.connectors.parquet.page.ParquetErrors;
-import dev.bobbin.connectors.scan.ColumnSource;
-import dev.bobbin.connectors.storage.InputFile;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;

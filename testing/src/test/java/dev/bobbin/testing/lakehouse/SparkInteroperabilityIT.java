@@ -175,6 +175,32 @@ class SparkInteroperabilityIT {
         }
     }
 
+    /** In the table {@code unrecorded}, no schema, manifest or metadata file shows that the name {@code a} had another column. */
+    @Test
+    void readsImportsAsSparkDoesOnceNothingRecordsAReusedName() throws Exception {
+        List<String> statements = new ArrayList<>(List.of(formatExport("source", "SELECT 1 AS id, 'imported' AS a")));
+        for (String table : List.of("recorded", "unrecorded")) {
+            statements.addAll("""
+                    CREATE TABLE lake.s.%1$s (id int, a string) TBLPROPERTIES ('write.metadata.previous-versions-max' = '%3$d')
+                    CALL lake.system.add_files('s.%1$s', '`parquet`.`%2$s`')
+                    ALTER TABLE lake.s.%1$s RENAME COLUMN a TO d
+                    ALTER TABLE lake.s.%1$s ADD COLUMN a string
+                    INSERT INTO lake.s.%1$s VALUES (2, 'd', 'a')
+                    CALL lake.system.rewrite_manifests('s.%1$s')
+                    CALL lake.system.expire_snapshots(table => 's.%1$s', older_than => TIMESTAMP '9999-01-01', clean_expired_metadata => true)
+                    ALTER TABLE lake.s.%1$s SET TBLPROPERTIES ('comment' = 'expired')
+                    """.formatted(table, root.resolve("exports/source"), table.equals("recorded") ? 100 : 1)
+                    .lines()
+                    .toList());
+        }
+        statements.add(formatExport("unrecorded", "SELECT * FROM lake.s.unrecorded"));
+        runSpark(statements);
+
+        assertExported("unrecorded", "TABLE unrecorded");
+        assertThat(query("TABLE recorded"))
+                .containsExactlyInAnyOrderElementsOf(query("VALUES (1, 'imported', NULL), (2, 'd', 'a')"));
+    }
+
     private String formatExport(String name, String query) {
         return "INSERT OVERWRITE DIRECTORY '%s' USING parquet %s"
                 .formatted(root.resolve("exports").resolve(name), query);

@@ -8,6 +8,7 @@ import com.google.common.collect.Multimaps;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.catalog.MetadataTables.Attribute;
 import dev.bobbin.connectors.iceberg.catalog.MetadataTables.Contents;
+import dev.bobbin.connectors.iceberg.scan.FileBounds;
 import dev.bobbin.connectors.iceberg.scan.ManifestScanner;
 import dev.bobbin.connectors.iceberg.scan.SnapshotDescriptor;
 import dev.bobbin.connectors.iceberg.scan.SplitReader;
@@ -33,7 +34,6 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.types.Comparators;
-import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -195,12 +195,14 @@ final class FileTables {
     }
 
     private static Value getMinimum(Types.NestedField field, List<ByteBuffer> bounds, Comparator<Object> order) {
-        return IcebergTypes.toValue(
-                IcebergTypes.toType(field.type()),
-                bounds.stream()
-                        .map(bound -> Conversions.fromByteBuffer(field.type(), bound))
-                        .min(order)
-                        .orElse(null));
+        List<Object> values = bounds.stream()
+                .flatMap(bound -> Stream.ofNullable(FileBounds.decodeBound(field.type(), bound)))
+                .toList();
+        return values.size() < bounds.size()
+                ? Value.NULL
+                : IcebergTypes.toValue(
+                        IcebergTypes.toType(field.type()),
+                        values.stream().min(order).orElse(null));
     }
 
     private static Value getSum(List<Long> counts) {
@@ -213,7 +215,7 @@ final class FileTables {
                 : new Value.RowValue(leaves.stream()
                         .map(field -> IcebergTypes.toValue(
                                 IcebergTypes.toType(field.type()),
-                                Conversions.fromByteBuffer(field.type(), bounds.get(field.fieldId()))))
+                                FileBounds.decodeBound(field.type(), bounds.get(field.fieldId()))))
                         .toList());
     }
 

@@ -41,8 +41,7 @@ final class DroppedPartitionSources {
                 .findFirst()
                 .orElseThrow()
                 .get("fields");
-        for (Types.NestedField field :
-                new ManifestScanner(SnapshotDescriptor.ofCurrent(table), files).findOtherFields()) {
+        for (Types.NestedField field : ManifestScanner.findOtherFields(SnapshotDescriptor.ofCurrent(table), files)) {
             if (droppedIds.contains(field.fieldId())) {
                 columns.addObject()
                         .put("id", field.fieldId())

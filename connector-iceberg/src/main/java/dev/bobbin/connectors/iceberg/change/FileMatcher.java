@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.scan.FileBounds;
 import dev.bobbin.connectors.iceberg.scan.IcebergFilters;
 import dev.bobbin.connectors.iceberg.scan.ManifestScanner;
 import dev.bobbin.connectors.iceberg.scan.SnapshotDescriptor;
@@ -99,11 +100,11 @@ final class FileMatcher {
     /** Describes the file of {@code task}, or each of its parts, with metrics that are right for the columns of {@code predicate}. */
     private List<DataFile> listReliableMetrics(FileScanTask task, org.apache.iceberg.expressions.Expression predicate) {
         if (!snapshot.mayHaveUnreliableMetrics()) {
-            return List.of(task.file());
+            return List.of(FileBounds.promoteBounds(task));
         }
         Set<Integer> fieldIds = Binder.boundReferences(task.spec().schema().asStruct(), List.of(predicate), true);
         if (scanner.hasReliableMetrics(task.file(), fieldIds)) {
-            return List.of(task.file());
+            return List.of(FileBounds.promoteBounds(task));
         }
         return readsFooters
                 ? reader.readRowGroupMetrics(snapshot, scanner, task, fieldIds)

@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
@@ -72,7 +74,39 @@ record FieldBinder(
         return matches.stream().findFirst();
     }
 
-    static int getId(ParquetField field, @Nullable MappedFields mapping) {
+    /** Returns the fields of {@code fileSchema} at any depth, by their own IDs or those that {@code mapping} gives them. */
+    static ListMultimap<Integer, ParquetField> indexColumns(ParquetField.Struct fileSchema, MappedFields mapping) {
+        ListMultimap<Integer, ParquetField> columns = ArrayListMultimap.create();
+        collectColumns(fileSchema, mapping, columns);
+        return columns;
+    }
+
+    private static void collectColumns(
+            ParquetField parent, MappedFields mapping, ListMultimap<Integer, ParquetField> columns) {
+        List<ParquetField> children = switch (parent) {
+            case ParquetField.Struct struct -> struct.fields();
+            case ParquetField.ListField list -> List.of(withName(list.element(), "element"));
+            case ParquetField.MapField map -> List.of(withName(map.key(), "key"), withName(map.value(), "value"));
+            case ParquetField.Primitive _, ParquetField.Ambiguous _ -> List.of();
+        };
+        for (ParquetField child : children) {
+            int id = getId(child, mapping);
+            if (id != ParquetField.NO_ID) {
+                MappedField mapped = mapping.field(id);
+                columns.put(id, child);
+                collectColumns(
+                        child,
+                        mapped == null || mapped.nestedMapping() == null ? MappedFields.of() : mapped.nestedMapping(),
+                        columns);
+            }
+        }
+    }
+
+    private static ParquetField withName(ParquetField field, String name) {
+        return field.withHeader(field.header().withName(name));
+    }
+
+    private static int getId(ParquetField field, @Nullable MappedFields mapping) {
         if (field.header().id() != ParquetField.NO_ID) {
             return field.header().id();
         }

@@ -6,8 +6,6 @@ import com.google.common.base.Suppliers;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.RowLineage;
-import dev.bobbin.connectors.iceberg.schema.SnapshotSchemas;
-import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
@@ -23,7 +21,6 @@ import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ColumnStatistics;
-import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.SplitListing;
 import dev.bobbin.spi.StoredTable;
@@ -53,11 +50,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expression.Operation;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -258,7 +253,6 @@ public final class IcebergSnapshot implements TableContents {
             org.apache.iceberg.expressions.Expression filter,
             boolean includesStatistics,
             Consumer<List<DataFile>> batchObserver) {
-        checkColumnTypes();
         return calls.callOnce("read the manifests of " + name, () -> {
             List<FileSplits> files = new ArrayList<>();
             List<DataFile> batch = new ArrayList<>();
@@ -280,19 +274,6 @@ public final class IcebergSnapshot implements TableContents {
             files.sort(Comparator.comparing(file -> file.getFile().location()));
             return files;
         });
-    }
-
-    /** A branch, or a snapshot that another engine made current, can be older than a replacement of the table. */
-    private void checkColumnTypes() {
-        Optional<String> difference = Optional.ofNullable(descriptor.snapshotJson())
-                .map(json -> SnapshotSchemas.getWriteSchema(metadata, SnapshotParser.fromJson(json)))
-                .flatMap(written -> SnapshotSchemas.findRetypedField(written, schema));
-        if (difference.isPresent()) {
-            throw new BobbinException(
-                    ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
-                    "The snapshot does not fit table %s: %s. Read it with FOR VERSION AS OF and its ID"
-                            .formatted(name, difference.get()));
-        }
     }
 
     private Summary summarizeManifests() {
@@ -330,10 +311,10 @@ public final class IcebergSnapshot implements TableContents {
     }
 
     private static void addMetrics(ColumnRangeSummary ranges, DataFile file, Types.NestedField field, Type type) {
-        Function<@Nullable Map<Integer, ByteBuffer>, Value> decoder = bounds -> bounds == null
-                        || !field.type().isPrimitiveType()
-                ? Value.NULL
-                : IcebergTypes.toValue(type, Conversions.fromByteBuffer(field.type(), bounds.get(field.fieldId())));
+        Function<@Nullable Map<Integer, ByteBuffer>, Value> decoder =
+                bounds -> bounds == null || !field.type().isPrimitiveType()
+                        ? Value.NULL
+                        : IcebergTypes.toValue(type, FileBounds.decodeBound(field.type(), bounds.get(field.fieldId())));
         long nullCount =
                 file.nullValueCounts() == null ? -1 : file.nullValueCounts().getOrDefault(field.fieldId(), -1L);
         ColumnRange range = new ColumnRange(

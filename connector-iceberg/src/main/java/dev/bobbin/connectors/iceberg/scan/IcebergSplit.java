@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param sequenceNumber from {@link ManifestScanner#getSequenceNumber}
  * @param namesAtImport from {@link ManifestScanner#listNamesAtImport}
  * @param fieldSizes from {@link ReusedNames#sumFieldSizes}
- * @param columnSizes empty unless {@link SnapshotDescriptor#mayHideReusedNames}
  * @param partitionValues by the ID of the source field, for identity partitions
  * @param omittedFieldIds the source fields whose values are too long for {@code partitionValues}
  * @param deletes null if there are too many
@@ -31,7 +30,6 @@ public record IcebergSplit(
         long sequenceNumber,
         List<ImportedName> namesAtImport,
         SortedMap<Integer, Long> fieldSizes,
-        ColumnSizes columnSizes,
         long start,
         long end,
         SortedMap<Integer, Value> partitionValues,

@@ -5,12 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.connectors.iceberg.LibraryThreads;
 import dev.bobbin.connectors.iceberg.ManifestEntries;
 import dev.bobbin.connectors.iceberg.NameHistory;
-import dev.bobbin.connectors.iceberg.SnapshotNames;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.io.ParallelLoader;
@@ -27,6 +26,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,9 +46,10 @@ import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableScan;
-import org.apache.iceberg.avro.Avro;
-import org.apache.iceberg.avro.AvroIterable;
+import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Type;
@@ -75,12 +76,17 @@ public final class ManifestScanner {
     private final FileIO files;
     private final @Nullable Snapshot snapshot;
     private final Supplier<Map<String, Long>> groupSequenceNumbers = Suppliers.memoize(this::readGroupSequenceNumbers);
-    private final Supplier<Map<String, SnapshotNames>> importedNames = Suppliers.memoize(this::readImportedNames);
+    private final ImportSchemas importSchemas;
+    private final WrittenSchemas writtenSchemas;
 
-    public ManifestScanner(SnapshotDescriptor descriptor, FileIO files) {
+    ManifestScanner(
+            SnapshotDescriptor descriptor, FileIO files, WrittenSchemas writtenSchemas, MetadataLog metadataLog) {
+        this.writtenSchemas = writtenSchemas;
         this.descriptor = descriptor;
         this.files = files;
         snapshot = descriptor.snapshotJson() == null ? null : SnapshotParser.fromJson(descriptor.snapshotJson());
+        importSchemas =
+                new ImportSchemas(descriptor, () -> requireNonNull(snapshot).dataManifests(files), files, metadataLog);
     }
 
     static String getFieldName(int id) {
@@ -100,21 +106,48 @@ public final class ManifestScanner {
         if (snapshot == null) {
             return;
         }
-        TableScan scan = createTable(snapshot)
+        Set<Integer> promotedIds = checkWrittenTypes(snapshot);
+        Set<String> unreliable = getColumnsWithUnreliableMetrics();
+        Set<String> undecodable = Sets.union(
+                unreliable,
+                promotedIds.stream().map(ManifestScanner::getFieldName).collect(Collectors.toSet()));
+        TableScan scan = createTable(snapshot, undecodable)
                 .newScan()
                 .planWith(LibraryThreads.POOL)
                 .ignoreResiduals()
-                .filter(FilterRelaxation.ignoreColumns(filter, getColumnsWithUnreliableMetrics()));
-        try (CloseableIterable<FileScanTask> tasks = (includesStatistics
-                                || !descriptor.reusedNames().isEmpty()
-                                || descriptor.mayHideReusedNames()
-                        ? scan.includeColumnStats()
-                        : scan)
-                .planFiles()) {
-            tasks.forEach(consumer);
+                .filter(FilterRelaxation.ignoreColumns(filter, undecodable));
+        boolean needsStatistics = includesStatistics || descriptor.mayHaveReusedNames() || !promotedIds.isEmpty();
+        Map<Integer, Predicate<FileScanTask>> evaluators = new HashMap<>();
+        try (CloseableIterable<FileScanTask> tasks = (needsStatistics ? scan.includeColumnStats() : scan).planFiles()) {
+            for (FileScanTask task : tasks) {
+                if (promotedIds.isEmpty()
+                        || evaluators
+                                .computeIfAbsent(
+                                        task.spec().specId(),
+                                        _ -> createEvaluator(
+                                                task.spec(), FilterRelaxation.ignoreColumns(filter, unreliable)))
+                                .test(task)) {
+                    consumer.accept(task);
+                }
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Prunes as the library's scan does, but with the bounds of {@link FileBounds}. */
+    private static Predicate<FileScanTask> createEvaluator(PartitionSpec spec, Expression filter) {
+        Evaluator partitions =
+                new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter));
+        InclusiveMetricsEvaluator metrics = new InclusiveMetricsEvaluator(spec.schema(), filter);
+        return task -> partitions.eval(task.partition()) && metrics.eval(FileBounds.promoteBounds(task));
+    }
+
+    /** Fails if the bounds or partition values of a file cannot be decoded, and returns the IDs of the fields that were dates. */
+    private Set<Integer> checkWrittenTypes(Snapshot scanned) {
+        return descriptor.retypedFieldIds().isEmpty() && !descriptor.hasRemovedSchemas()
+                ? Set.of()
+                : TypeChanges.checkFiles(descriptor, scanned.dataManifests(files), writtenSchemas);
     }
 
     /** Returns the data sequence number of a file of this snapshot or, in format version 1, its substitute from {@link NameHistory}. */
@@ -146,48 +179,13 @@ public final class ManifestScanner {
         return byLocation;
     }
 
-    /** Returns the fields that had the reused names at the import of {@code file}, or none if no manifest or snapshot has the schema. */
+    /** See {@link ImportSchemas#listNames}. */
     List<ImportedName> listNamesAtImport(DataFile file) {
-        NameHistory history = descriptor.nameHistory();
-        boolean followsMove = !history.movedNames().isEmpty() && history.needsImportSchema(getSequenceNumber(file));
-        SnapshotNames names = followsMove || !descriptor.reusedNames().isEmpty()
-                ? importedNames.get().get(file.location())
-                : null;
-        if (names == null) {
-            return List.of();
-        }
-        return followsMove
-                ? Stream.concat(names.movedNames().stream(), names.reusedNames().stream())
-                        .distinct()
-                        .toList()
-                : names.reusedNames();
-    }
-
-    ColumnSizes getColumnSizes(DataFile file) {
-        return descriptor.mayHideReusedNames() ? ColumnSizes.of(file) : ColumnSizes.NONE;
+        return importSchemas.listNames(file, getSequenceNumber(file));
     }
 
     SortedMap<Integer, Long> sumFieldSizes(DataFile file) {
         return descriptor.reusedNames().sumFieldSizes(file);
-    }
-
-    /** A manifest's header has the table's schema when it was written, so it applies to the files that its own snapshot has added. */
-    private Map<String, SnapshotNames> readImportedNames() {
-        Map<Long, SnapshotNames> bySnapshotId = new HashMap<>();
-        descriptor.snapshotNames().forEach(group -> group.snapshotIds().forEach(id -> bySnapshotId.put(id, group)));
-        SnapshotNames unknownNames = new SnapshotNames(List.of(), List.of(), List.of());
-        Map<String, SnapshotNames> byLocation = new HashMap<>();
-        ParallelLoader.loadAll(requireNonNull(snapshot).dataManifests(files), manifest -> {
-                    SnapshotNames names = SnapshotNames.of(
-                            List.of(), readHeaderSchema(manifest), descriptor.nameHistory(), descriptor.reusedNames());
-                    return Maps.transformValues(
-                            ManifestEntries.readSnapshotIds(manifest, files),
-                            id -> id.equals(manifest.snapshotId())
-                                    ? names
-                                    : bySnapshotId.getOrDefault(id, unknownNames));
-                })
-                .forEach(byLocation::putAll);
-        return byLocation;
     }
 
     private Set<String> getColumnsWithUnreliableMetrics() {
@@ -213,7 +211,7 @@ public final class ManifestScanner {
      * Returns the fields that partitions and equality deletes may use, but that the snapshot's schema lacks. Once the schemas
      * with a partition's source have expired, only the headers of its manifests give the type.
      */
-    public List<Types.NestedField> findOtherFields() {
+    public static List<Types.NestedField> findOtherFields(SnapshotDescriptor descriptor, FileIO files) {
         Map<Integer, Types.NestedField> fields = new TreeMap<>();
         SchemaParser.fromJson(descriptor.otherFieldsJson())
                 .columns()
@@ -226,7 +224,11 @@ public final class ManifestScanner {
                         && descriptor.getSchema().findField(sourceId) == null) {
                     fields.computeIfAbsent(
                             sourceId,
-                            _ -> readSourceField(spec.get("spec-id").intValue(), sourceId)
+                            _ -> readSourceField(
+                                            descriptor,
+                                            files,
+                                            spec.get("spec-id").intValue(),
+                                            sourceId)
                                     .orElse(null));
                 }
             }
@@ -234,28 +236,22 @@ public final class ManifestScanner {
         return List.copyOf(fields.values());
     }
 
-    private Optional<Types.NestedField> readSourceField(int specId, int sourceId) {
-        return (snapshot == null ? List.<ManifestFile>of() : snapshot.allManifests(files))
+    private static Optional<Types.NestedField> readSourceField(
+            SnapshotDescriptor descriptor, FileIO files, int specId, int sourceId) {
+        return (descriptor.snapshotJson() == null
+                        ? List.<ManifestFile>of()
+                        : SnapshotParser.fromJson(descriptor.snapshotJson()).allManifests(files))
                 .stream()
                         .filter(manifest -> manifest.partitionSpecId() == specId)
-                        .flatMap(manifest ->
-                                Stream.ofNullable(readHeaderSchema(manifest).findType(sourceId)))
+                        .flatMap(manifest -> Stream.ofNullable(ManifestEntries.readHeaderSchema(manifest, files)
+                                .findType(sourceId)))
                         .findFirst()
                         .map(type -> createField(sourceId, type));
     }
 
-    private Schema readHeaderSchema(ManifestFile manifest) {
-        try (AvroIterable<?> reader =
-                Avro.read(files.newInputFile(manifest)).project(new Schema()).build()) {
-            return SchemaParser.fromJson(reader.getMetadata().get("schema"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private BaseTable createTable(Snapshot scanned) {
+    private BaseTable createTable(Snapshot scanned, Set<String> undecodableColumns) {
         Map<Integer, Types.NestedField> fields = new TreeMap<>();
-        Iterables.concat(descriptor.getSchema().columns(), findOtherFields())
+        Iterables.concat(descriptor.getSchema().columns(), findOtherFields(descriptor, files))
                 .forEach(field -> fields.put(field.fieldId(), createField(field.fieldId(), field.type())));
         Set<Integer> specIds = scanned.allManifests(files).stream()
                 .map(ManifestFile::partitionSpecId)
@@ -287,7 +283,7 @@ public final class ManifestScanner {
 
             @Override
             public Map<Integer, Schema> schemas() {
-                return Map.of(schema.schemaId(), hideUnorderedTypes(schema));
+                return Map.of(schema.schemaId(), hideUnorderedTypes(schema, undecodableColumns));
             }
 
             @Override
@@ -305,15 +301,16 @@ public final class ManifestScanner {
     /**
      * The library skips an equality delete file whose bounds do not overlap those of the data file, except for nested fields. It
      * compares UUIDs as signed numbers, unlike their bounds, and bounds omit NaN, so such fields are shown to it as nested, as are
-     * those whose bounds may be another column's.
+     * those whose bounds may be another column's or of another type.
      */
-    private Schema hideUnorderedTypes(Schema schema) {
-        Set<String> unreliable = getColumnsWithUnreliableMetrics();
+    private static Schema hideUnorderedTypes(Schema schema, Set<String> undecodableColumns) {
         return new Schema(schema.columns().stream()
                 .map(field -> switch (field.type().typeId()) {
                     case UUID, FLOAT, DOUBLE -> createField(field.fieldId(), Types.StructType.of());
                     default ->
-                        unreliable.contains(field.name()) ? createField(field.fieldId(), Types.StructType.of()) : field;
+                        undecodableColumns.contains(field.name())
+                                ? createField(field.fieldId(), Types.StructType.of())
+                                : field;
                 })
                 .toList());
     }

@@ -1,10 +1,6 @@
 package dev.bobbin.connectors.iceberg.scan;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.ParquetFooter;
@@ -17,9 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.MappedFields;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the name mappings that may apply to the file of {@code split}. An importer stores the file's metrics under the IDs that its
@@ -60,51 +54,6 @@ record MappingSelector(
                 : expected.getValue();
     }
 
-    /**
-     * Returns the leaf fields of a reuse that no schema shows any more: a field lacks the column that its metrics describe, and {@code
-     * mapping} gives a column of that size to a field without such metrics. Columns of equal size cannot be told apart, so all count.
-     */
-    Set<Integer> findContradictedFieldIds(MappedFields mapping) {
-        ColumnSizes metrics = split.columnSizes();
-        if (metrics.fieldIds().isEmpty() || hasFieldIds()) {
-            return Set.of();
-        }
-        SetMultimap<Long, Integer> mappedIdsBySize = indexLeavesBySize(mapping);
-        SetMultimap<Long, Integer> missingIdsBySize = LinkedHashMultimap.create();
-        Set<Integer> confirmedIds = new HashSet<>();
-        split.namesAtImport().forEach(name -> confirmedIds.add(name.fieldId()));
-        for (int index = 0; index < metrics.fieldIds().size(); index++) {
-            long sizeBytes = metrics.sizes().get(index);
-            Set<Integer> measuredIds = snapshot.nameHistory()
-                    .findMeasuredFieldIds(metrics.fieldIds().get(index), split.sequenceNumber());
-            Set<Integer> matchingIds = Sets.intersection(measuredIds, mappedIdsBySize.get(sizeBytes));
-            confirmedIds.addAll(matchingIds);
-            if (matchingIds.isEmpty()) {
-                missingIdsBySize.putAll(sizeBytes, measuredIds);
-            }
-        }
-        Set<Integer> contradictedIds = new HashSet<>();
-        for (long sizeBytes : missingIdsBySize.keySet()) {
-            if (!confirmedIds.containsAll(mappedIdsBySize.get(sizeBytes))) {
-                contradictedIds.addAll(missingIdsBySize.get(sizeBytes));
-                contradictedIds.addAll(mappedIdsBySize.get(sizeBytes));
-            }
-        }
-        return contradictedIds;
-    }
-
-    private SetMultimap<Long, Integer> indexLeavesBySize(MappedFields mapping) {
-        ListMultimap<Integer, ParquetField> columns = ArrayListMultimap.create();
-        collectColumns(footer.schema(), mapping, columns);
-        SetMultimap<Long, Integer> idsBySize = LinkedHashMultimap.create();
-        columns.forEach((id, column) -> {
-            if (column instanceof ParquetField.Primitive) {
-                idsBySize.put(sumSizeBytes(column), id);
-            }
-        });
-        return idsBySize;
-    }
-
     private boolean hasFieldIds() {
         return footer.schema().fields().stream()
                 .allMatch(field -> field.header().id() != ParquetField.NO_ID);
@@ -138,8 +87,7 @@ record MappingSelector(
     }
 
     private Conflicts countConflicts(MappedFields mapping) {
-        ListMultimap<Integer, ParquetField> columns = ArrayListMultimap.create();
-        collectColumns(footer.schema(), mapping, columns);
+        ListMultimap<Integer, ParquetField> columns = FieldBinder.indexColumns(footer.schema(), mapping);
         Set<Integer> unmeasuredIds = new HashSet<>(columns.keySet());
         unmeasuredIds.retainAll(
                 split.fieldSizes().isEmpty()
@@ -167,31 +115,5 @@ record MappingSelector(
                 .flatMap(group -> column.getLeafIndexes().mapToObj(group.chunks()::get))
                 .mapToLong(ParquetFooter.Chunk::sizeBytes)
                 .sum();
-    }
-
-    /** Adds the descendants of {@code parent} to {@code columns}, by the IDs that {@code mapping} gives them. */
-    private static void collectColumns(
-            ParquetField parent, @Nullable MappedFields mapping, ListMultimap<Integer, ParquetField> columns) {
-        if (mapping == null) {
-            return;
-        }
-        List<ParquetField> children = switch (parent) {
-            case ParquetField.Struct struct -> struct.fields();
-            case ParquetField.ListField list -> List.of(withName(list.element(), "element"));
-            case ParquetField.MapField map -> List.of(withName(map.key(), "key"), withName(map.value(), "value"));
-            case ParquetField.Primitive _, ParquetField.Ambiguous _ -> List.of();
-        };
-        for (ParquetField child : children) {
-            int id = FieldBinder.getId(child, mapping);
-            MappedField mapped = mapping.field(id);
-            if (mapped != null) {
-                columns.put(id, child);
-                collectColumns(child, mapped.nestedMapping(), columns);
-            }
-        }
-    }
-
-    private static ParquetField withName(ParquetField field, String name) {
-        return field.withHeader(field.header().withName(name));
     }
 }

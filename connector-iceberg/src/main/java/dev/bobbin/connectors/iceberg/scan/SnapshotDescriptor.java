@@ -4,7 +4,6 @@ import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.NameHistory;
 import dev.bobbin.connectors.iceberg.ReusedNames;
 import dev.bobbin.connectors.iceberg.RowLineage;
-import dev.bobbin.connectors.iceberg.SnapshotNames;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
@@ -12,7 +11,6 @@ import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.HiddenColumns;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +28,6 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
@@ -42,18 +39,21 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotJson null if the table has no snapshot
  * @param schemaJson the schema with which the snapshot is read
  * @param otherFieldsJson the primitive fields that only other schemas have, which partitions and equality deletes may use
- * @param mayHideReusedNames whether the table has a name mapping and has lost schemas, so that {@code reusedNames} may be incomplete
+ * @param retypedFieldIds see {@link TypeChanges#listRetypedFieldIds}
+ * @param hasRemovedSchemas whether the table has lost schemas, so that {@code retypedFieldIds} and {@code reusedNames} may be incomplete
+ * @param metadataLocations the table's present and earlier metadata files, newest first; empty unless a mapped name may have been reused
  */
 public record SnapshotDescriptor(
         @Nullable String snapshotJson,
         String schemaJson,
         String otherFieldsJson,
         List<String> specJsons,
+        List<Integer> retypedFieldIds,
+        boolean hasRemovedSchemas,
         @Nullable String nameMappingJson,
         NameHistory nameHistory,
         ReusedNames reusedNames,
-        boolean mayHideReusedNames,
-        List<SnapshotNames> snapshotNames) {
+        List<String> metadataLocations) {
     public static SnapshotDescriptor ofCurrent(TableMetadata table) {
         return of(table, table.currentSnapshot(), table.schema());
     }
@@ -74,16 +74,31 @@ public record SnapshotDescriptor(
         otherFields.keySet().retainAll(usableIds);
         NameHistory history = NameHistory.of(table);
         ReusedNames reusedNames = ReusedNames.of(table, history);
+        boolean hasRemovedSchemas = hasRemovedSchemas(table);
+        boolean mayReuseNames = table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
+                && (hasRemovedSchemas
+                        || !reusedNames.isEmpty()
+                        || !history.movedNames().isEmpty());
         return new SnapshotDescriptor(
                 snapshot == null ? null : SnapshotParser.toJson(snapshot, false),
                 SchemaParser.toJson(schema),
                 SchemaParser.toJson(new Schema(List.copyOf(otherFields.values()))),
                 table.specs().stream().map(PartitionSpecParser::toJson).toList(),
+                TypeChanges.listRetypedFieldIds(table, schema),
+                hasRemovedSchemas,
                 table.properties().get(TableProperties.DEFAULT_NAME_MAPPING),
                 history,
                 reusedNames,
-                table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING) && hasRemovedSchemas(table),
-                SnapshotNames.listAll(table, history, reusedNames));
+                mayReuseNames ? listMetadataLocations(table) : List.of());
+    }
+
+    private static List<String> listMetadataLocations(TableMetadata table) {
+        return Stream.concat(
+                        Stream.ofNullable(table.metadataFileLocation()),
+                        table.previousFiles().reversed().stream()
+                                .map(TableMetadata.MetadataLogEntry::file)
+                                .limit(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT))
+                .toList();
     }
 
     /** Schema IDs are consecutive from 0, and some schema has introduced the last field ID. */
@@ -97,6 +112,11 @@ public record SnapshotDescriptor(
     public boolean mayHaveUnreliableMetrics() {
         return !nameHistory.movedNames().isEmpty()
                 || !reusedNames.staleFieldIds().isEmpty();
+    }
+
+    /** Returns whether the table's schemas show that a mapped name was reused, or may have shown it before some were removed. */
+    boolean mayHaveReusedNames() {
+        return nameMappingJson != null && (hasRemovedSchemas || !reusedNames.isEmpty());
     }
 
     public Schema getSchema() {
@@ -136,24 +156,16 @@ public record SnapshotDescriptor(
         }
         MappingSelector selector = new MappingSelector(
                 this, NameMappingParser.fromJson(nameMappingJson).asMappedFields(), footer, split);
-        List<MappedFields> mappings = selector.selectMappings();
-        Set<Integer> contradictedIds = new HashSet<>();
-        mappings.forEach(mapping -> contradictedIds.addAll(selector.findContradictedFieldIds(mapping)));
-        List<FieldBinder> binders = mappings.stream()
+        List<FieldBinder> binders = selector.selectMappings().stream()
                 .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
                 .toList();
         return field -> {
-            boolean isContradicted = !contradictedIds.isEmpty()
-                    && !Collections.disjoint(
-                            contradictedIds,
-                            TypeUtil.indexById(Types.StructType.of(field)).keySet());
-            if (isContradicted
-                    || (binders.size() > 1
-                            && binders.stream()
-                                            .map(binder -> tryBindField(binder, field))
-                                            .distinct()
-                                            .count()
-                                    > 1)) {
+            if (binders.size() > 1
+                    && binders.stream()
+                                    .map(binder -> tryBindField(binder, field))
+                                    .distinct()
+                                    .count()
+                            > 1) {
                 throw new BobbinException(
                         ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
                         ("Column '%s' is ambiguous in %s: another engine has given a reused column name to another column,"

@@ -46,7 +46,6 @@ final class SplitPlanner {
                     .forEach(ends::add);
         }
         SortedMap<Integer, Long> fieldSizes = manifests.sumFieldSizes(file);
-        ColumnSizes columnSizes = manifests.getColumnSizes(file);
         List<IcebergSplit> splits = new ArrayList<>();
         for (long end : ends) {
             splits.add(new IcebergSplit(
@@ -55,7 +54,6 @@ final class SplitPlanner {
                     manifests.getSequenceNumber(file),
                     manifests.listNamesAtImport(file),
                     fieldSizes,
-                    columnSizes,
                     splits.isEmpty() ? 0 : splits.getLast().end(),
                     end,
                     partitionValues,
@@ -85,8 +83,12 @@ final class SplitPlanner {
 
     /** A file that is added again is listed by another manifest, whose name is unique. Sequence numbers are all 0 in format version 1. */
     private static long getImportId(ContentFile<?> file) {
+        return getImportId(String.valueOf(file.manifestLocation()));
+    }
+
+    static long getImportId(String manifestLocation) {
         return Hashing.farmHashFingerprint64()
-                .hashUnencodedChars(String.valueOf(file.manifestLocation()))
+                .hashUnencodedChars(manifestLocation)
                 .asLong();
     }
 

@@ -36,6 +36,8 @@ public final class SplitReader {
     private final FileStorage storage;
     private final FooterCache footers;
     private final FileIO manifestFiles;
+    private final WrittenSchemas writtenSchemas;
+    private final MetadataLog metadataLog;
     private final DeleteLoader deleteLoader;
     private final Cache<SnapshotDescriptor, DeleteIndex> deleteIndexes = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
@@ -47,11 +49,13 @@ public final class SplitReader {
         this.storage = storage;
         this.footers = footers;
         manifestFiles = StorageFileIo.createWithManifestCache(storage);
+        writtenSchemas = new WrittenSchemas(storage, footers, manifestFiles);
+        metadataLog = new MetadataLog(manifestFiles);
         deleteLoader = new DeleteLoader(storage, footers);
     }
 
     public ManifestScanner createScanner(SnapshotDescriptor snapshot) {
-        return new ManifestScanner(snapshot, manifestFiles);
+        return new ManifestScanner(snapshot, manifestFiles, writtenSchemas, metadataLog);
     }
 
     public BatchSource openSplit(SnapshotDescriptor snapshot, IcebergSplit split, ScanRequest request) {

@@ -1,7 +1,6 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
@@ -19,7 +18,6 @@ import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.TableVersion;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
 import java.io.IOException;
@@ -27,13 +25,17 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
@@ -246,6 +248,15 @@ class SchemaHistoryTest extends SharedTableFixture {
         assertThat(readValues("title")).containsExactly(Value.of("a"), Value.of("b"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void readsAFileOfATemporaryReversalAfterMaintenance(int formatVersion) throws IOException {
+        importFileDuringTemporaryReversal(formatVersion);
+        mergeManifestsAndExpire(false);
+
+        assertThat(readValues("title")).containsExactly(Value.of("a"), Value.of("b"));
+    }
+
     @Test
     void refusesAFileOfAReversalThatHasLeftNoTrace() throws IOException {
         importFileDuringTemporaryReversal(2);
@@ -301,7 +312,9 @@ class SchemaHistoryTest extends SharedTableFixture {
         importFile("SELECT 2 AS id, 'dropped' AS name", hasMetrics ? List.of(1, 4) : List.of());
         table.updateSchema().deleteColumn("Name").commit();
         table.updateSchema().renameColumn("other", "Name").commit();
-        removeImportSchemas();
+        mergeManifestsAndExpire(false);
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.NULL);
+        truncateMetadataLog();
 
         if (hasMetrics) {
             assertThat(readValues("name")).containsExactly(Value.NULL, Value.NULL);
@@ -328,26 +341,84 @@ class SchemaHistoryTest extends SharedTableFixture {
     }
 
     @Test
-    @ExpectedFailure("foreign-name-reuse-misreads-imports")
     void readsAnUndatedFileWithoutMetricsAfterAReuse() throws IOException {
         importFirstFile();
         reuseNameAsOtherEngine();
-        removeImportSchemas();
+        mergeManifestsAndExpire(false);
 
-        assertThatCode(() -> assertThat(readValues("title")).containsExactly(Value.of("a")))
-                .doesNotThrowAnyException();
+        assertThat(readValues("title")).containsExactly(Value.of("a"));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void refusesTheColumnsOfAReuseWhoseSchemasWereRemoved(int formatVersion) throws IOException {
+    void followsTheMappingOnceNothingRecordsAReuse(int formatVersion) throws IOException {
         createTableWithMetrics(formatVersion);
         reuseNameAsOtherEngine();
+        mergeManifestsAndExpire(true);
+        assertThat(Scans.readRows(catalog, getTable(), "title", "name"))
+                .containsExactly(List.of(Value.of("a"), Value.NULL));
+
+        truncateMetadataLog();
+        assertThat(Scans.readRows(catalog, getTable(), "title", "name"))
+                .containsExactly(List.of(Value.NULL, Value.of("a")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsAFileByTheHeaderOfItsManifestAfterTheSchemasWereRemoved(boolean isPartitioned) throws IOException {
+        if (isPartitioned) {
+            table.updateSpec().addField("id").commit();
+        }
+        setNameMapping();
+        importFile("SELECT NULL::INTEGER AS id, 'a' AS name", List.of(1, 2));
+        reuseNameAsOtherEngine();
+        removeSchemasAndKeepManifests();
+
+        assertThat(Scans.readRows(catalog, getTable(), "title", "name"))
+                .containsExactly(List.of(Value.of("a"), Value.NULL));
+    }
+
+    /** The importer numbers the columns of its source, which lacks {@code title}, so its header equals the table's first schema. */
+    @Test
+    void ignoresAHeaderWithTheFieldIdsOfTheImporter() throws IOException {
+        table.updateSpec().addField("id").commit();
+        setNameMapping();
+        reuseNameAsOtherEngine();
+        ManifestWriter<DataFile> manifest = ManifestFiles.write(
+                2,
+                PartitionSpec.builderFor(SCHEMA)
+                        .withSpecId(table.spec().specId())
+                        .identity("id")
+                        .build(),
+                table.io().newOutputFile(root.resolve("imported-m0.avro").toString()),
+                null);
+        try (manifest) {
+            manifest.add(describeImport("SELECT NULL::INTEGER AS id, 'a' AS name", List.of(1, 3)));
+        }
+        table.newFastAppend().appendManifest(manifest.toManifestFile()).commit();
+        removeSchemasAndKeepManifests();
+
+        assertThat(Scans.readRows(catalog, getTable(), "title", "name"))
+                .containsExactly(List.of(Value.NULL, Value.of("a")));
+    }
+
+    @Test
+    void readsAWideImportAfterADroppedColumnsSchemaWasRemoved() throws IOException {
+        List<Integer> ids = IntStream.rangeClosed(1, 120).boxed().toList();
+        UpdateSchema update = table.updateSchema();
+        StringBuilder query = new StringBuilder("SELECT 1 AS id, 'a' AS name");
+        for (int id : ids.subList(2, ids.size())) {
+            update.addColumn("c" + id, Types.IntegerType.get());
+            query.append(", %1$d AS c%1$d".formatted(id));
+        }
+        update.commit();
+        setNameMapping();
+        importFile(query.toString(), ids);
+        alter(new TableAlteration.DropColumn(List.of("c3"), false));
         removeEarlierSchemas();
 
-        assertThatThrownBy(() -> readValues("title")).hasMessageContaining("is ambiguous");
-        assertThatThrownBy(() -> readValues("name")).hasMessageContaining("is ambiguous");
-        assertThat(readIds(getTable())).containsExactly(1L);
+        assertThat(Scans.readRows(catalog, getTable(), "c4", "c120"))
+                .containsExactly(List.of(Value.of(4), Value.of(120)));
     }
 
     @Test
@@ -374,11 +445,10 @@ class SchemaHistoryTest extends SharedTableFixture {
     }
 
     @Test
-    @ExpectedFailure("removed-schemas-hide-name-reuse")
     void readsAFileWithoutMetricsAfterTheSchemasOfAReuseWereRemoved() throws IOException {
         importFirstFile();
         reuseNameAsOtherEngine();
-        removeEarlierSchemas();
+        mergeManifestsAndExpire(true);
 
         assertThat(readValues("title")).containsExactly(Value.of("a"));
     }
@@ -442,7 +512,6 @@ class SchemaHistoryTest extends SharedTableFixture {
 
     /** Each change of the other engine returns to a schema that the table already has. */
     @Test
-    @ExpectedFailure("moved-name-outlives-its-column")
     void readsAnUndatedFileOfATemporaryReturnToAnEarlierSchema() throws IOException {
         createTableWithMetrics(2);
         addColumn("title");
@@ -453,7 +522,7 @@ class SchemaHistoryTest extends SharedTableFixture {
         importFile("SELECT 2 AS id, 'b' AS name", List.of(1, 2));
         table.updateSchema().renameColumn("Name", "other").commit();
         table.updateSchema().renameColumn("title", "name").commit();
-        removeImportSchemas();
+        mergeManifestsAndExpire(false);
 
         assertThat(readValues("other")).containsExactly(Value.of("a"), Value.of("b"));
     }
@@ -574,7 +643,8 @@ class SchemaHistoryTest extends SharedTableFixture {
         long snapshotId = replaceColumn(Types.NestedField.optional(1, "id", Types.FloatType.get()));
         String difference = "column 'id' had the type int, and now has float";
         assertThatThrownBy(() -> rollBack(snapshotId)).hasMessageContaining(difference);
-        assertThatThrownBy(() -> readIds(getVersion("old"))).hasMessageContaining(difference);
+        assertThatThrownBy(() -> readIds(getVersion("old")))
+                .hasMessageContaining("Column 'id' had the type integer, and now has real");
         assertThat(readIds(catalog.findTable(Scans.SESSION, "s", "t", new TableVersion.SnapshotId(snapshotId))
                         .orElseThrow()))
                 .containsExactly(0L);
@@ -668,6 +738,24 @@ class SchemaHistoryTest extends SharedTableFixture {
 
     private void expireAsOtherEngine() {
         table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        truncateMetadataLog();
+    }
+
+    /** By default, the metadata log lists a file for 100 commits. */
+    private void truncateMetadataLog() {
+        for (String maxCount : List.of("2", "1")) {
+            table.updateProperties()
+                    .set(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, maxCount)
+                    .commit();
+        }
+    }
+
+    private void mergeManifestsAndExpire(boolean removesSchemas) {
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanExpiredMetadata(removesSchemas)
+                .commit();
     }
 
     private List<Value> readValues(String column) {
@@ -720,6 +808,10 @@ class SchemaHistoryTest extends SharedTableFixture {
 
     /** Imports one row without NULLs, and stores the metrics of its columns under {@code metricIds}. */
     private void importFile(String query, List<Integer> metricIds) throws IOException {
+        table.newAppend().appendFile(describeImport(query, metricIds)).commit();
+    }
+
+    private DataFile describeImport(String query, List<Integer> metricIds) throws IOException {
         LocalStorage storage = new LocalStorage();
         FileEntry file = storage.describeFile(writeFile(query, "{}").toString());
         List<ParquetFooter.Chunk> chunks = new FooterCache()
@@ -727,20 +819,18 @@ class SchemaHistoryTest extends SharedTableFixture {
                 .rowGroups()
                 .getFirst()
                 .chunks();
-        table.newAppend()
-                .appendFile(DataFiles.builder(table.spec())
-                        .withPath("file:" + file.location())
-                        .withFileSizeInBytes(file.sizeBytes())
-                        .withMetrics(new Metrics(
-                                1L,
-                                Maps.toMap(
-                                        metricIds,
-                                        id -> chunks.get(metricIds.indexOf(id)).sizeBytes()),
-                                Maps.toMap(metricIds, _ -> 1L),
-                                Maps.toMap(metricIds, _ -> 0L),
-                                null))
-                        .build())
-                .commit();
+        return DataFiles.builder(table.spec())
+                .withPath("file:" + file.location())
+                .withFileSizeInBytes(file.sizeBytes())
+                .withMetrics(new Metrics(
+                        1L,
+                        Maps.toMap(
+                                metricIds,
+                                id -> chunks.get(metricIds.indexOf(id)).sizeBytes()),
+                        Maps.toMap(metricIds, _ -> 1L),
+                        Maps.toMap(metricIds, _ -> 0L),
+                        null))
+                .build();
     }
 
     private void swapNamesAsOtherEngine() {
@@ -750,8 +840,8 @@ class SchemaHistoryTest extends SharedTableFixture {
     }
 
     private void removeImportSchemas() {
-        table.rewriteManifests().clusterBy(_ -> 0).commit();
-        expireAsOtherEngine();
+        mergeManifestsAndExpire(false);
+        truncateMetadataLog();
     }
 
     private void reuseNameAsOtherEngine() {
@@ -760,11 +850,18 @@ class SchemaHistoryTest extends SharedTableFixture {
     }
 
     private void removeEarlierSchemas() {
-        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        mergeManifestsAndExpire(true);
+        truncateMetadataLog();
+        assertThat(table.schemas()).hasSize(1);
+    }
+
+    private void removeSchemasAndKeepManifests() {
+        table.newFastAppend().commit();
         table.expireSnapshots()
                 .expireOlderThan(Long.MAX_VALUE)
                 .cleanExpiredMetadata(true)
                 .commit();
+        truncateMetadataLog();
         assertThat(table.schemas()).hasSize(1);
     }
 

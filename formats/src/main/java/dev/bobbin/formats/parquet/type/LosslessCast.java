@@ -1,6 +1,5 @@
-package dev.bobbin.connectors.parquet.type;
+package dev.bobbin.formats.parquet.type;
 
-import dev.bobbin.connectors.parquet.page.ParquetErrors.TypeMismatchException;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.SimpleType;
@@ -14,6 +13,7 @@ import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.core.vector.VectorBuilder;
+import dev.bobbin.formats.parquet.page.ParquetErrors.TypeMismatchException;
 import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.expression.CompiledProjection;
 import dev.bobbin.functions.expression.EvaluationContext;
