@@ -26,3 +26,4 @@
   `readsSwappedNamesByTheSizesOfTheirColumns` and `ignoresTheMetricsOfAFieldThatKeepsAReusedNameWithoutAMove`.
   `readsAnUndatedFileAfterBobbinReusedANameBeforeTheFirstImport` fails without `recordUnmappedReuse`.
   `readsAnUndatedFileWithoutMetricsAfterAReuse` shows the refusal, and is expected to fail.
+- **Later:** The metadata log is searched, and the expected failure passes. See [written-types-and-names](../written-types-and-names.md).

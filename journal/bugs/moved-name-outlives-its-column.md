@@ -1,4 +1,4 @@
-# A moved name still selected its field after another engine had reverted the move (partly open)
+# A moved name still selected its field after another engine had reverted the move
 
 - **Found by:** An independent tester of the Iceberg connector. A regression of [import-after-reused-name](import-after-reused-name.md).
 - **Symptom:** Bobbin renamed a column and reused its name. Another engine reverted both changes and imported a file. Bobbin read that
@@ -24,3 +24,4 @@
 - **Test:** `SchemaHistoryTest.aRevertedMoveStillApplies*`, `refusesOnlyTheColumnOfAFileWhoseImportCannotBeDated` and
   `readsAFileWhoseManifestAloneShowsTheReversal`. The second fix has `refusesAFileOfAReversalThatHasLeftNoTrace`.
   `readsAnUndatedFileOfATemporaryReturnToAnEarlierSchema` is expected to fail.
+- **Later:** The metadata log is searched, and the expected failure passes. See [written-types-and-names](../written-types-and-names.md).

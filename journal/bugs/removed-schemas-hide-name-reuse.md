@@ -1,4 +1,4 @@
-# Imported values moved after another engine reused a name and removed the earlier schemas (partly open)
+# Imported values moved after another engine reused a name and removed the earlier schemas
 
 - **Found by:** The developer of [foreign-name-reuse-misreads-imports](foreign-name-reuse-misreads-imports.md).
 - **Symptom:** Spark imported a file, renamed `a` to `d` or dropped it, added `a`, and expired with `clean_expired_metadata`. The file's values
@@ -24,3 +24,4 @@
   splits. Not timed. The refused columns need a new import.
 - **Test:** `SchemaHistoryTest.refusesTheColumnsOfAReuseWhoseSchemasWereRemoved`, `readsALaterImportOfAReuseWhoseSchemasWereRemoved` and
   `readsMetricsByTheMappingAfterTheSchemasOfAMoveWereRemoved`. `readsAFileWithoutMetricsAfterTheSchemasOfAReuseWereRemoved` is expected to fail.
+- **Later:** The guess from sizes is deleted, and the expected failure passes. See [written-types-and-names](../written-types-and-names.md).

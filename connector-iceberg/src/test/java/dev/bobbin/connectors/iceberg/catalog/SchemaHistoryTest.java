@@ -525,6 +525,14 @@ class SchemaHistoryTest extends SharedTableFixture {
         mergeManifestsAndExpire(false);
 
         assertThat(readValues("other")).containsExactly(Value.of("a"), Value.of("b"));
+
+        // Once nothing records the return, the mapping defines the rows.
+        truncateMetadataLog();
+        assertThat(NameMappingParser.fromJson(table.properties().get(TableProperties.DEFAULT_NAME_MAPPING))
+                        .find("name")
+                        .id())
+                .isEqualTo(table.schema().findField("name").fieldId());
+        assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"));
     }
 
     @Test
