@@ -72,9 +72,13 @@ public sealed interface WorkerControlMessage {
 
     /**
      * @param attempts every attempt that has started and not ended
-     * @param draining whether the worker is shutting down and must get no new attempts
+     * @param uptimeMillis the time since the start of the worker's process
+     * @param stopDelayMillis the time until a worker that has had a termination notice stops, or null without a notice
      */
-    record Heartbeat(List<AttemptProgress> attempts, boolean draining) implements Report {}
+    record Heartbeat(
+            List<AttemptProgress> attempts,
+            long uptimeMillis,
+            @Nullable Long stopDelayMillis) implements Report {}
 
     /** The attempt has left the worker's queue. Only a started attempt counts against the retry budget. */
     record AttemptStarted(AttemptId attemptId) implements Report {}

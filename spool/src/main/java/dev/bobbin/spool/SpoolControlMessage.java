@@ -24,10 +24,16 @@ public sealed interface SpoolControlMessage {
     /**
      * The first message of every connection, repeated twice a second.
      *
-     * @param draining whether the node refuses new objects, by command or because its disk keeps failing
+     * @param draining whether the node refuses new objects, by command, because its disk keeps failing, or because it is stopping
+     * @param stopping whether the node has had a termination notice, and awaits {@link PermitStop}
      */
     record Heartbeat(
-            SpoolEndpoint endpoint, LogPosition logPosition, DiskStatus disk, int openWriteCount, boolean draining)
+            SpoolEndpoint endpoint,
+            LogPosition logPosition,
+            DiskStatus disk,
+            int openWriteCount,
+            boolean draining,
+            boolean stopping)
             implements Report {}
 
     /** Answers {@link ListInventory} with every sealed object. */
@@ -68,8 +74,15 @@ public sealed interface SpoolControlMessage {
      */
     record EndQuery(long term, QueryId queryId, List<AttemptId> retainedObjects) implements Command {}
 
-    /** Makes the node copy the object from one of its replicas, at the repair rate. */
-    record CopyObject(long term, SavedObject object) implements Command {}
+    /**
+     * Makes the node copy the object from one of its replicas.
+     *
+     * @param urgent whether those are about to stop, so that {@code spool.repair-rate} is suspended until this copy has ended
+     */
+    record CopyObject(long term, SavedObject object, boolean urgent) implements Command {}
+
+    /** Tells a stopping node that each of its needed objects has a replica on a node that stays. */
+    record PermitStop(long term) implements Command {}
 
     /** Makes the node refuse, or accept again, new objects. It still serves reads and finishes open writes. */
     record SetDraining(long term, boolean draining) implements Command {}

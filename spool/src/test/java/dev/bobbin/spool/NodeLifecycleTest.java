@@ -125,13 +125,13 @@ class NodeLifecycleTest extends SpoolTestBase {
             cluster.sendCommand(node, new EndQuery(1, QUERY_ID, List.of(result.attemptId())));
         }
         assertThat(listInventory(0, 1)).containsExactly(result.attemptId());
-        cluster.sendCommand(2, new CopyObject(1, result));
+        cluster.sendCommand(2, new CopyObject(1, result, false));
         assertThat(cluster.takeReport(CopyFinished.class).copied()).isTrue();
         assertReadable(selectReplica(result, 2), SMALL);
 
         cluster.sendCommand(2, new EndQuery(1, QUERY_ID, List.of()));
         cluster.sendCommand(2, new EndQuery(1, QUERY_ID, List.of(result.attemptId())));
-        cluster.sendCommand(2, new CopyObject(1, result));
+        cluster.sendCommand(2, new CopyObject(1, result, false));
         assertThat(cluster.takeReport(CopyFinished.class).copied()).isFalse();
     }
 
@@ -140,7 +140,7 @@ class NodeLifecycleTest extends SpoolTestBase {
         SavedObject object = SMALL.write(cluster, 0);
         cluster.startNode(3, Map.of("spool.capacity", getUsedBytes(0) + "B"));
 
-        cluster.sendCommand(3, new CopyObject(1, object));
+        cluster.sendCommand(3, new CopyObject(1, object, false));
 
         assertThat(cluster.takeReport(CopyFinished.class).copied()).isFalse();
     }
@@ -151,9 +151,20 @@ class NodeLifecycleTest extends SpoolTestBase {
         SavedObject object = LARGE.write(cluster, 0);
         cluster.startNode(3, Map.of("spool.repair-rate", "8MB"));
         long startNanos = System.nanoTime();
-        cluster.sendCommand(3, new CopyObject(1, object));
+        cluster.sendCommand(3, new CopyObject(1, object, false));
         assertThat(cluster.takeReport(CopyFinished.class).copied()).isTrue();
         assertThat(System.nanoTime() - startNanos).isGreaterThan(1_400_000_000L);
+    }
+
+    /** At the repair rate, the copy would take hours. */
+    @Test
+    void urgentCopyIgnoresTheRepairRate() throws InterruptedException {
+        SavedObject object = LARGE.write(cluster, 0);
+        cluster.startNode(3, Map.of("spool.repair-rate", "1kB"));
+
+        cluster.sendCommand(3, new CopyObject(1, object, true));
+
+        assertThat(cluster.takeReport(CopyFinished.class).copied()).isTrue();
     }
 
     @Test

@@ -114,7 +114,7 @@ class ReadFaultTest extends SpoolTestBase {
         assertThat(cluster.takeReport(ReplicaLost.class).attemptId()).isEqualTo(object.attemptId());
         assertReadable(object, LARGE);
 
-        cluster.sendCommand(0, new CopyObject(1, object));
+        cluster.sendCommand(0, new CopyObject(1, object, false));
         assertThat(cluster.takeReport(CopyFinished.class).copied()).isTrue();
         assertReplicated(object, LARGE, "spool0", "spool1");
     }
@@ -158,12 +158,12 @@ class ReadFaultTest extends SpoolTestBase {
     void repairNeverCopiesACorruptReplica() throws Exception {
         SavedObject object = LARGE.write(cluster, 0);
         flipBit(findLargestFile(0), 20_000_000);
-        cluster.sendCommand(2, new CopyObject(1, selectReplica(object, 0)));
+        cluster.sendCommand(2, new CopyObject(1, selectReplica(object, 0), false));
         assertThat(List.of(cluster.takeReport(Report.class), cluster.takeReport(Report.class)))
                 .containsExactlyInAnyOrder(
                         new CopyFinished(cluster.getNode(2).getEndpoint(), object.attemptId(), false),
                         new ReplicaLost(cluster.getNode(0).getEndpoint(), object.attemptId()));
-        cluster.sendCommand(2, new CopyObject(1, object));
+        cluster.sendCommand(2, new CopyObject(1, object, false));
         assertThat(cluster.takeReport(CopyFinished.class).copied()).isTrue();
         assertReadable(selectReplica(object, 2), LARGE);
     }

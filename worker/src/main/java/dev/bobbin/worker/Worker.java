@@ -1,5 +1,6 @@
 package dev.bobbin.worker;
 
+import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.control.AttemptProgress;
 import dev.bobbin.control.AttemptStatistics;
@@ -25,6 +26,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.worker.output.TaskRunner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,7 +73,9 @@ final class Worker {
     private long logId;
 
     @GuardedBy("this")
-    private boolean draining;
+    private @Nullable Duration stopUptime;
+
+    private final Stopwatch uptime = Stopwatch.createStarted();
 
     @FunctionalInterface
     interface AttemptExecutor {
@@ -119,6 +124,9 @@ final class Worker {
                                 .map(StageKey::queryId)
                                 .distinct()
                                 .toList()));
+                if (stopUptime != null) {
+                    leader.accept(createHeartbeat());
+                }
             }
             case DefineStage define -> defineStage(define);
             case RelocateInputs relocate ->
@@ -137,8 +145,7 @@ final class Worker {
     }
 
     synchronized void sendHeartbeat() {
-        leader.accept(new Heartbeat(
-                listProgress().stream().filter(AttemptProgress::started).toList(), draining));
+        leader.accept(createHeartbeat());
         for (Attempt attempt : stuckAttempts.selectAttempts(slots.listRunning())) {
             LOG.warn(
                     "Attempt {} loses its slot, because its thread has not returned since its cancellation",
@@ -159,9 +166,9 @@ final class Worker {
         }
     }
 
-    /** Asks for no more attempts. The future completes when every attempt has ended and its result is acknowledged. */
-    synchronized CompletableFuture<Void> drain() {
-        draining = true;
+    /** Announces that the worker stops after {@code timeout}. The future completes when every attempt has ended and its result is acknowledged. */
+    synchronized CompletableFuture<Void> drain(Duration timeout) {
+        stopUptime = uptime.elapsed().plus(timeout);
         sendHeartbeat();
         startAdmittedAttempts();
         return drained;
@@ -178,7 +185,7 @@ final class Worker {
 
     /** Returns why the worker takes no attempts, or empty if it does. */
     synchronized Optional<String> findReadinessProblem() {
-        if (draining) {
+        if (stopUptime != null) {
             return Optional.of("The worker is draining");
         }
         return term == 0 ? Optional.of("No leader has contacted the worker") : Optional.empty();
@@ -186,6 +193,14 @@ final class Worker {
 
     synchronized void cancelAll() {
         endStages(_ -> true);
+    }
+
+    @GuardedBy("this")
+    private Heartbeat createHeartbeat() {
+        return new Heartbeat(
+                listProgress().stream().filter(AttemptProgress::started).toList(),
+                uptime.elapsed().toMillis(),
+                stopUptime == null ? null : stopUptime.minus(uptime.elapsed()).toMillis());
     }
 
     @GuardedBy("this")
@@ -262,7 +277,7 @@ final class Worker {
                             attempt, attempt.run(runner, () -> releaseSlot(attempt), this::startAdmittedAttempts)),
                     attempt.isShort());
         }
-        if (draining && attempts.isEmpty() && results.isEmpty()) {
+        if (stopUptime != null && attempts.isEmpty() && results.isEmpty()) {
             drained.complete(null);
         }
     }

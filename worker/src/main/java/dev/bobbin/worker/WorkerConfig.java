@@ -28,8 +28,8 @@ public final class WorkerConfig {
             "Size of all spill files of the worker, above which the queries that spill most fail. The default is a quarter of the disk.");
     public static final ConfigKey<Duration> DRAIN_TIMEOUT = ConfigKey.ofDuration(
             "worker.drain-timeout",
-            "5s",
-            "How long a stopping worker lets its attempts finish. Those that remain run again elsewhere.");
+            "25s",
+            "How long a stopping worker lets its attempts finish. Those that need longer run elsewhere, and use no retry.");
     public static final ConfigKey<Double> TASK_FAILURE_RATE = ConfigKey.ofFraction(
             "fault-injection.task-failure-rate",
             "0",

@@ -145,7 +145,7 @@ public final class WorkerNode implements AutoCloseable {
     /** Lets running attempts finish for {@code worker.drain-timeout}, and stops. */
     @Override
     public void close() {
-        worker.drain()
+        worker.drain(drainTimeout)
                 .completeOnTimeout(null, drainTimeout.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         controlTransport.close();

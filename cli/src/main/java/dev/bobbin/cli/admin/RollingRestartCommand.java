@@ -41,13 +41,13 @@ final class RollingRestartCommand implements Callable<Integer> {
             index = "1",
             paramLabel = "COMMAND",
             description =
-                    "A shell command that restarts the node in $BOBBIN_NODE_ID, $BOBBIN_NODE_ROLE and $BOBBIN_NODE_HOST, and returns when it has started.")
+                    "A shell command that stops the node in $BOBBIN_NODE_ID, $BOBBIN_NODE_ROLE and $BOBBIN_NODE_HOST with SIGTERM, and returns when it has started again.")
     String shellCommand;
 
     @Option(
             names = "--worker-batch",
             paramLabel = "N",
-            description = "Most workers of one rack to drain at a time (default: a quarter of the cluster).")
+            description = "Most workers of one rack to restart at a time (default: a quarter of the cluster).")
     Integer workerBatchSize;
 
     private ClusterAdmin cluster;
@@ -63,20 +63,19 @@ final class RollingRestartCommand implements Callable<Integer> {
         nodes = selectNodes();
         awaitHealthy();
         for (List<NodeStatus> batch : createBatches(getNodes(Role.WORKER), workerBatchSize)) {
-            restartWorkers(batch);
+            restartNodes(batch);
         }
-        // A spool node returns with its objects, so it needs no drain.
+
         for (Role role : List.of(Role.SPOOL, Role.COORDINATOR)) {
             for (NodeStatus node : getNodes(role)) {
-                runShellCommand(node);
-                awaitHealthy();
+                restartNodes(List.of(node));
             }
         }
         parent.print("%d nodes of cluster %s have restarted\n".formatted(nodes.size(), clusterId));
         return ExitCode.OK;
     }
 
-    /** Groups the workers by rack, since each batch takes as long to drain as its longest task. */
+    /** Groups the workers by rack, since each batch can take {@code worker.drain-timeout} to stop. */
     static List<List<NodeStatus>> createBatches(List<NodeStatus> workers, @Nullable Integer maxBatchSize) {
         int batchSize = maxBatchSize == null ? Math.max(1, workers.size() / 4) : maxBatchSize;
         return workers.stream()
@@ -110,17 +109,26 @@ final class RollingRestartCommand implements Callable<Integer> {
                 .toList();
     }
 
-    private void restartWorkers(List<NodeStatus> workers) throws IOException, InterruptedException {
-        workers.forEach(worker -> cluster.drain(worker.nodeId()));
-        for (NodeStatus worker : workers) {
-            cluster.awaitDrained(worker.nodeId());
-            runShellCommand(worker);
-            cluster.activate(worker.nodeId());
+    /** A node drains itself at SIGTERM. An operator's drain would wait for the longest task, and change the width of new plans. */
+    private void restartNodes(List<NodeStatus> batch) throws IOException, InterruptedException {
+        List<Process> processes = new ArrayList<>();
+        for (NodeStatus node : batch) {
+            processes.add(startShellCommand(node));
+        }
+        List<String> failures = new ArrayList<>();
+        for (int index = 0; index < batch.size(); index++) {
+            int exitCode = processes.get(index).waitFor();
+            if (exitCode != 0) {
+                failures.add("%d for %s".formatted(exitCode, batch.get(index).nodeId()));
+            }
+        }
+        if (!failures.isEmpty()) {
+            throw new CommandException("COMMAND exited with " + String.join(", ", failures));
         }
         awaitHealthy();
     }
 
-    private void runShellCommand(NodeStatus node) throws IOException, InterruptedException {
+    private Process startShellCommand(NodeStatus node) throws IOException {
         parent.print("Restarting " + node.nodeId() + "\n");
         ProcessBuilder builder = new ProcessBuilder("sh", "-c", shellCommand).inheritIO();
         builder.environment()
@@ -131,10 +139,7 @@ final class RollingRestartCommand implements Callable<Integer> {
                         node.role(),
                         "BOBBIN_NODE_HOST",
                         node.host()));
-        int exitCode = builder.start().waitFor();
-        if (exitCode != 0) {
-            throw new CommandException("COMMAND exited with %d for %s".formatted(exitCode, node.nodeId()));
-        }
+        return builder.start();
     }
 
     private void awaitHealthy() throws InterruptedException {

@@ -20,7 +20,7 @@ public enum Role {
             case GATEWAY -> GatewayNode.start(configuration);
             case COORDINATOR -> CoordinatorNode.start(configuration);
             case WORKER -> WorkerNode.start(configuration);
-            case SPOOL -> SpoolNode.start(configuration);
+            case SPOOL -> SpoolNode.start(configuration)::drainAndClose;
         };
     }
 

@@ -52,6 +52,9 @@ final class ClusterOptions {
     /** If false, a leader has no other clock to compare its own with, like the only coordinator of a cluster. */
     boolean hasPeerClocks = true;
 
+    /** Whether a failed read is repeated at the input's latest locations, as a real worker does unless they arrive too late. */
+    boolean readsRelocatedInputs;
+
     InsertedBug bug = InsertedBug.NONE;
 
     /** @param json the resource groups, with single quotes */

@@ -114,7 +114,12 @@ class ResultDurabilityTest {
                     .onSpoolReport(
                             createDeadConnection(),
                             new Heartbeat(
-                                    node.getEndpoint(), LogPosition.INITIAL, DiskStatus.ofEmptyDisk(1), 0, false));
+                                    node.getEndpoint(),
+                                    LogPosition.INITIAL,
+                                    DiskStatus.ofEmptyDisk(1),
+                                    0,
+                                    false,
+                                    false));
             node.crash(false);
             node.wipeDisk();
             node.start();
@@ -150,7 +155,7 @@ class ResultDurabilityTest {
                     .coordinator
                     .onSpoolReport(
                             createDeadConnection(),
-                            new Heartbeat(earlier, LogPosition.INITIAL, DiskStatus.ofEmptyDisk(1), 0, false));
+                            new Heartbeat(earlier, LogPosition.INITIAL, DiskStatus.ofEmptyDisk(1), 0, false, false));
         }
         cluster.events.runUntil(
                 "the removal", 1000, () -> getResult(cluster).replicas().isEmpty());

@@ -139,6 +139,13 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
         repeat(HEARTBEAT_MILLIS, () -> broadcast(catalog.createHeartbeat(capacityBytes, usedBytes, diskHealth)));
     }
 
+    /** Acts on SIGTERM. */
+    void terminate(long timeoutMillis) {
+        var _ = catalog.requestStop().thenRun(() -> schedule(0, () -> crash(true)));
+        broadcast(catalog.createHeartbeat(capacityBytes, usedBytes, diskHealth));
+        schedule(timeoutMillis, () -> crash(true));
+    }
+
     /** Writes and seals an object, or throws as the real node does. */
     void writeObject(AttemptId attemptId, StoredObject object, double usableFraction) {
         if (diskHealth != DiskStatus.Health.HEALTHY) {

@@ -122,6 +122,8 @@ final class SimulatedWorker extends SimulatedProcess {
     private final Map<AttemptId, AttemptResult> results = new LinkedHashMap<>();
     private Consumer<WorkerControlMessage> leader;
     private long term;
+    private long startMillis;
+    private Long stopMillis;
 
     SimulatedWorker(SimulatedCluster cluster, String id, String rack) {
         super(cluster, id, rack);
@@ -155,6 +157,8 @@ final class SimulatedWorker extends SimulatedProcess {
         results.clear();
         leader = _ -> {};
         term = 0;
+        startMillis = events.getMillis();
+        stopMillis = null;
         for (SimulatedCoordinator coordinator : cluster.coordinators) {
             Link.<WorkerControlMessage>connectPersistently(this, coordinator, link -> {
                 link.client.onMessage = message -> handleCommand((Command) message, link);
@@ -164,9 +168,22 @@ final class SimulatedWorker extends SimulatedProcess {
         repeat(WorkerControlMessage.HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeat);
     }
 
+    /** Acts on SIGTERM. */
+    void terminate(long timeoutMillis) {
+        stopMillis = events.getMillis() + timeoutMillis;
+        sendHeartbeat();
+        repeat(10, () -> {
+            if (events.getMillis() >= stopMillis || (attempts.isEmpty() && results.isEmpty())) {
+                crash(true);
+            }
+        });
+    }
+
     private void sendHeartbeat() {
         leader.accept(new Heartbeat(
-                listProgress().stream().filter(AttemptProgress::started).toList(), false));
+                listProgress().stream().filter(AttemptProgress::started).toList(),
+                events.getMillis() - startMillis,
+                stopMillis == null ? null : stopMillis - events.getMillis()));
         attempts.forEach((attemptId, attempt) -> {
             if (attempt.writeRefused) {
                 leader.accept(new WorkerControlMessage.WriteRefused(
@@ -192,6 +209,9 @@ final class SimulatedWorker extends SimulatedProcess {
                         .distinct()
                         .toList();
                 leader.accept(new Register(term, info, listProgress(), List.copyOf(results.values()), queryIds));
+                if (stopMillis != null) {
+                    sendHeartbeat();
+                }
             }
             case DefineStage define ->
                 stages.put(
@@ -402,6 +422,15 @@ final class SimulatedWorker extends SimulatedProcess {
         for (int inputId : stage.inputIds()) {
             for (SavedObject input : attempt.descriptor.inputs().get(inputId).toList()) {
                 OptionalLong content = cluster.readObject(this, input);
+                StageDescriptor current = stages.get(StageKey.of(attemptId));
+                if (content.isEmpty() && current != null && cluster.options.readsRelocatedInputs) {
+                    content = cluster.readObject(
+                            this,
+                            current.inputs()
+                                    .get(inputId)
+                                    .toList()
+                                    .get(input.attemptId().taskId().taskIndex()));
+                }
                 if (content.isEmpty()) {
                     return createFailure(
                             attemptId,

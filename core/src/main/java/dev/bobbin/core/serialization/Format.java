@@ -19,8 +19,8 @@ public enum Format {
     LOG(5),
     /** Plans, splits and the other records that log entries and messages carry as bytes. */
     PLAN(5),
-    WORKER_CONTROL(4),
-    SPOOL_CONTROL(4),
+    WORKER_CONTROL(5),
+    SPOOL_CONTROL(5),
     SPOOL_DATA(3),
     /** The files of a spool node. */
     SPOOL_STORAGE(4),

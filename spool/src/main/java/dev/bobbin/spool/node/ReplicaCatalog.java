@@ -16,6 +16,7 @@ import dev.bobbin.spool.SpoolControlMessage.Heartbeat;
 import dev.bobbin.spool.SpoolControlMessage.Inventory;
 import dev.bobbin.spool.SpoolControlMessage.ListInventory;
 import dev.bobbin.spool.SpoolControlMessage.LogPositionSaved;
+import dev.bobbin.spool.SpoolControlMessage.PermitStop;
 import dev.bobbin.spool.SpoolControlMessage.RecordLogSequence;
 import dev.bobbin.spool.SpoolControlMessage.ReplaceLog;
 import dev.bobbin.spool.SpoolControlMessage.ReplicaLost;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -88,6 +90,9 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
     private final Set<AttemptId> runningCopies = new HashSet<>();
 
     @GuardedBy("this")
+    private final Set<AttemptId> urgentCopies = new HashSet<>();
+
+    @GuardedBy("this")
     private final SequencedSet<AttemptId> deletedObjects = new LinkedHashSet<>();
     /** The retained objects of each ended query. */
     @GuardedBy("this")
@@ -98,6 +103,11 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
 
     @GuardedBy("this")
     private boolean draining;
+
+    @GuardedBy("this")
+    private boolean stopping;
+
+    private final CompletableFuture<Void> stopPermit = new CompletableFuture<>();
 
     @GuardedBy("this")
     private int consecutiveDiskErrorCount;
@@ -166,7 +176,22 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
 
     public synchronized void finishCopy(AttemptId attemptId) {
         runningCopies.remove(attemptId);
+        urgentCopies.remove(attemptId);
         environment.broadcast(new CopyFinished(endpoint, attemptId, sealedReplicas.contains(attemptId)));
+    }
+
+    synchronized boolean hasUrgentCopy() {
+        return !urgentCopies.isEmpty();
+    }
+
+    /**
+     * The future completes once the node can stop without the loss of a needed object. The node accepts objects until the leader
+     * drains it, so that the leader knows the cause of each refusal.
+     */
+    public synchronized CompletableFuture<Void> requestStop() {
+        stopping = true;
+
+        return stopPermit;
     }
 
     public synchronized Optional<R> findSealed(AttemptId attemptId) {
@@ -198,6 +223,9 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
             case EndQuery end -> endQuery(end.queryId(), end.retainedObjects());
             case CopyObject copy -> {
                 deletedObjects.remove(copy.object().attemptId());
+                if (copy.urgent()) {
+                    urgentCopies.add(copy.object().attemptId());
+                }
                 if (runningCopies.add(copy.object().attemptId())) {
                     environment.startCopy(copy.object());
                 }
@@ -208,6 +236,11 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
                 environment.startLogPositionSave(saved -> sender.accept(new LogPositionSaved(saved)));
             case ReplaceLog _ -> discardAllReplicas();
             case SetDraining drain -> draining = drain.draining();
+            case PermitStop _ -> {
+                if (stopping) {
+                    stopPermit.complete(null);
+                }
+            }
         }
     }
 
@@ -218,7 +251,7 @@ public final class ReplicaCatalog<R extends ReplicaCatalog.Replica> {
     public synchronized Heartbeat createHeartbeat(long capacityBytes, long usedBytes, DiskStatus.Health health) {
         peakCapacityBytes = Math.max(peakCapacityBytes, capacityBytes);
         DiskStatus disk = new DiskStatus(capacityBytes, peakCapacityBytes, usedBytes, health);
-        return new Heartbeat(endpoint, position, disk, openReplicas.size(), isDraining());
+        return new Heartbeat(endpoint, position, disk, openReplicas.size(), isDraining(), stopping);
     }
 
     /** Returns the error for a write whose replica is no longer in the catalog. */

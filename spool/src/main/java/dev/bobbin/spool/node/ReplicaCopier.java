@@ -62,7 +62,12 @@ final class ReplicaCopier {
                 if (writer.isAlreadySealed()) {
                     store.verifyReplica(object.attemptId());
                 } else {
-                    copyObject(writer, object, source);
+                    // An urgent copy may be queued behind this one.
+                    copyObject(writer, object, source, sizeBytes -> {
+                        if (!store.getCatalog().hasUrgentCopy()) {
+                            repairLimiter.acquire(sizeBytes);
+                        }
+                    });
                 }
             } finally {
                 writer.abort();
@@ -78,10 +83,11 @@ final class ReplicaCopier {
         }
     }
 
-    private void copyObject(ReplicaWriter writer, SavedObject object, SpoolEndpoint source) throws IOException {
+    private void copyObject(ReplicaWriter writer, SavedObject object, SpoolEndpoint source, IntConsumer pacer)
+            throws IOException {
         long tailOffset = object.sizeBytes() - object.sizeBytes() % CHUNK_BYTES;
-        copyData(writer, object.attemptId(), source, tailOffset, repairLimiter::acquire);
-        repairLimiter.acquire((int) (object.sizeBytes() - tailOffset) + ObjectHeader.ENCODED_BYTES);
+        copyData(writer, object.attemptId(), source, tailOffset, pacer);
+        pacer.accept((int) (object.sizeBytes() - tailOffset) + ObjectHeader.ENCODED_BYTES);
         Response<Seal> tail = connections
                 .request(source, new ReadTail(object.attemptId(), tailOffset), Seal.class)
                 .join();

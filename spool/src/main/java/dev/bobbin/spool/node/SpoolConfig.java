@@ -22,8 +22,13 @@ public final class SpoolConfig {
             "20s",
             "Time without a completed read, write or sync after which a busy disk counts as stalled.");
 
+    public static final ConfigKey<Duration> DRAIN_TIMEOUT = ConfigKey.ofDuration(
+            "spool.drain-timeout",
+            "25s",
+            "How long a stopping node waits for the copies of the objects that have no replica on a node that stays.");
+
     public static final List<ConfigKey<?>> KEYS =
-            List.of(CAPACITY, REPAIR_RATE, SCRUB_RATE, COMPACTION_DELAY, DISK_STALL_TIMEOUT);
+            List.of(CAPACITY, REPAIR_RATE, SCRUB_RATE, COMPACTION_DELAY, DISK_STALL_TIMEOUT, DRAIN_TIMEOUT);
 
     private SpoolConfig() {}
 }

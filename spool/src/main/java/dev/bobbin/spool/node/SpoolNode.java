@@ -7,6 +7,7 @@ import com.google.common.io.Closer;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.id.AttemptId;
+import dev.bobbin.core.thread.Polling;
 import dev.bobbin.http.MonitoringServer;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.rpc.RpcTransport;
@@ -22,8 +23,10 @@ import dev.bobbin.spool.data.SpoolDataMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -54,6 +57,7 @@ public final class SpoolNode implements AutoCloseable {
     private final Executor repairExecutor;
     private final Executor logPositionExecutor;
     private final CoordinatorLinks coordinators;
+    private final Duration drainTimeout;
 
     public static SpoolNode start(Configuration configuration) {
         Closer closer = Closer.create();
@@ -72,6 +76,7 @@ public final class SpoolNode implements AutoCloseable {
 
     private SpoolNode(Configuration configuration, Closer closer) throws IOException {
         this.closer = closer;
+        drainTimeout = configuration.get(SpoolConfig.DRAIN_TIMEOUT);
         List<NodeAddress> coordinatorAddresses = NodeAddress.parseList(configuration.get(NodeConfig.COORDINATORS));
         ThreadPoolExecutor deleteExecutor = createExecutor("spool-delete", 1);
         SegmentDirectory directory = closer.register(new SegmentDirectory(configuration, deleteExecutor));
@@ -159,6 +164,18 @@ public final class SpoolNode implements AutoCloseable {
 
     private Optional<String> findReadinessProblem() {
         return coordinators.isConnected() ? Optional.empty() : Optional.of("No coordinator is connected");
+    }
+
+    /** Stops once the leader permits it, no coordinator is connected, or {@code spool.drain-timeout} has passed. */
+    public void drainAndClose() {
+        CompletableFuture<Void> permit = store.getCatalog().requestStop();
+        coordinators.broadcast(getStatus());
+        if (!Polling.waitUntil(drainTimeout, () -> permit.isDone() || !coordinators.isConnected())) {
+            LOG.warn(
+                    "Stopping after spool.drain-timeout of {} ms; some objects may have no other replica",
+                    drainTimeout.toMillis());
+        }
+        close();
     }
 
     @Override

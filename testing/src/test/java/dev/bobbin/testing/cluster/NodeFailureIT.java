@@ -30,7 +30,8 @@ import org.junit.jupiter.api.TestMethodOrder;
 class NodeFailureIT extends ClusterTestBase {
     @Override
     List<String> getOptions() {
-        return List.of("--set=query.result-retention=20s", "--set=spool.compaction-delay=1s");
+        return List.of(
+                "--set=query.result-retention=20s", "--set=spool.compaction-delay=1s", "--set=worker.drain-timeout=2s");
     }
 
     @Test
@@ -49,6 +50,19 @@ class NodeFailureIT extends ClusterTestBase {
                                    WHERE saved.task_id = a.task_id AND saved.state = 'SAVED')"""))
                 .as("attempts that started after their task was saved")
                 .isZero();
+    }
+
+    @Test
+    void terminationNoticesCostNoRetryAndNoRecomputation() throws Exception {
+        startHeldQuery();
+
+        for (LocalNode node : cluster.getNodes(Role.SPOOL)) {
+            cluster.restartWithEmptyDisk(node);
+        }
+        cluster.restart(cluster.getNodes(Role.WORKER).getFirst());
+
+        finishQueryWithoutRecomputation();
+        assertThat(getStatistic("failed_attempt_count")).isZero();
     }
 
     @Test

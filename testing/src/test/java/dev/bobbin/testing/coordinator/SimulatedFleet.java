@@ -120,7 +120,7 @@ final class SimulatedFleet implements AutoCloseable {
             }));
         }
         SpoolControlMessage heartbeat = new SpoolControlMessage.Heartbeat(
-                endpoint, LogPosition.INITIAL, DiskStatus.ofEmptyDisk(SPOOL_CAPACITY_BYTES), 0, false);
+                endpoint, LogPosition.INITIAL, DiskStatus.ofEmptyDisk(SPOOL_CAPACITY_BYTES), 0, false, false);
         var _ = transport
                 .getScheduler()
                 .scheduleWithFixedDelay(
@@ -158,7 +158,7 @@ final class SimulatedFleet implements AutoCloseable {
 
         private synchronized void sendHeartbeat() {
             if (leader != null) {
-                leader.send(new WorkerControlMessage.Heartbeat(listProgress(), false));
+                leader.send(new WorkerControlMessage.Heartbeat(listProgress(), 0, null));
             }
         }
 

@@ -232,7 +232,7 @@ final class Leader {
             workerMonitor.restartTimers();
             replicatedLog.stepDown();
         }
-        spool.runPeriodicChecks(capacity::getRepairBudgetBytes);
+        spool.runPeriodicChecks(capacity::getRepairBudgetBytes, tasks::relocateInputs);
         tasks.replaceStragglers();
         if (++tickCount % TICKS_PER_DEADLINE_CHECK == 0) {
             queries.refreshGroups();

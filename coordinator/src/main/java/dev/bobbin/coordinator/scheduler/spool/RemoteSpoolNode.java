@@ -57,6 +57,8 @@ public final class RemoteSpoolNode {
     private DiskStatus disk = DiskStatus.ofEmptyDisk(0);
     private int openWriteCount;
     private boolean reportsDraining;
+    private boolean stopping;
+    private long lastStoppingMillis = Long.MIN_VALUE;
     private WriteBarrier writeBarrier = WriteBarrier.OPEN;
     private int corruptReplicaCount;
 
@@ -154,6 +156,8 @@ public final class RemoteSpoolNode {
         disk = heartbeat.disk();
         openWriteCount = heartbeat.openWriteCount();
         reportsDraining = heartbeat.draining();
+        lastStoppingMillis = stopping ? nowMillis : lastStoppingMillis;
+        stopping = heartbeat.stopping();
         if (!reportsDraining || openWriteCount > 0) {
             writeBarrier = WriteBarrier.OPEN;
         } else if (writeBarrier == WriteBarrier.OPEN || writeBarrier == WriteBarrier.WRITES_ENDED) {
@@ -192,6 +196,20 @@ public final class RemoteSpoolNode {
 
     boolean reportsDraining() {
         return reportsDraining;
+    }
+
+    boolean hasStopNotice() {
+        return stopping;
+    }
+
+    /** Returns whether the node has had a termination notice and still runs. */
+    boolean isStopping() {
+        return stopping && reachable;
+    }
+
+    /** Returns whether the node was between a termination notice and its return at some time since {@code startMillis}. */
+    boolean hasStoppedSince(long startMillis) {
+        return stopping || lastStoppingMillis >= startMillis;
     }
 
     int getOpenWriteCount() {

@@ -12,13 +12,14 @@ import dev.bobbin.spool.SpoolControlMessage.CopyObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -45,7 +46,7 @@ final class ReplicaRepairer {
     private final RepairDelayPolicy delayPolicy;
     private final AbsentObjects absentObjects;
     private final ReadFailures readFailures;
-    private final Queue<AttemptId> objectsToRepair = new ArrayDeque<>();
+    private final Deque<AttemptId> objectsToRepair = new ArrayDeque<>();
     /** The target of each object that is being copied, until the new replica is in the log. */
     private final Map<AttemptId, RemoteSpoolNode> repairTargets = new LinkedHashMap<>();
 
@@ -57,6 +58,9 @@ final class ReplicaRepairer {
 
     /** The draining nodes on which the last scan found no needed replica. */
     private final Set<RemoteSpoolNode> emptiedNodes = new HashSet<>();
+
+    /** The stopping nodes on which the last scan found no object that {@link SpoolNodes#needsEvacuation}. */
+    private final Set<RemoteSpoolNode> evacuatedNodes = new LinkedHashSet<>();
 
     private boolean scanNeeded = true;
 
@@ -122,12 +126,14 @@ final class ReplicaRepairer {
     /**
      * Scans the winners while any lacks a replica on an active node, after a change, and once in each inventory interval. The last covers
      * conditions that change without an event, such as a rack's free space.
+     *
+     * @return the stopping nodes whose needed objects all have a replica on a node that stays, or none without a scan
      */
-    void scanIfNeeded(LongSupplier budgetBytes) {
+    List<RemoteSpoolNode> scanIfNeeded(LongSupplier budgetBytes) {
         balanceSpaceIfIdle();
         if (context.getMillis() - lastScanMillis
                 < (scanNeeded ? MIN_SCAN_INTERVAL_MILLIS : context.getSettings().inventoryIntervalMillis())) {
-            return;
+            return List.of();
         }
         lastScanMillis = context.getMillis();
         scanNeeded = false;
@@ -140,6 +146,8 @@ final class ReplicaRepairer {
                         .sum();
         emptiedNodes.clear();
         nodes.getAll().stream().filter(nodes::isDraining).forEach(emptiedNodes::add);
+        evacuatedNodes.clear();
+        nodes.getAll().stream().filter(RemoteSpoolNode::isStopping).forEach(evacuatedNodes::add);
         for (Query query : context.getState().getQueries()) {
             for (StageState stage : query.getStages()) {
                 if (stage.isNeeded()) {
@@ -149,6 +157,7 @@ final class ReplicaRepairer {
             }
         }
         startRepairs();
+        return List.copyOf(evacuatedNodes);
     }
 
     /** Only results are moved. The output of a running query is repaired within a budget, and is soon deleted. */
@@ -223,8 +232,7 @@ final class ReplicaRepairer {
     private boolean isUnderReplicated(SavedObject winner) {
         int activeCount = 0;
         for (SpoolEndpoint replica : winner.replicas()) {
-            RemoteSpoolNode node = nodes.getNode(replica);
-            activeCount += node.isReachable() && !nodes.isDraining(node) ? 1 : 0;
+            activeCount += nodes.isWritable(nodes.getNode(replica)) ? 1 : 0;
         }
         return activeCount < ClusterState.REPLICA_COUNT && !winner.replicas().isEmpty();
     }
@@ -243,13 +251,28 @@ final class ReplicaRepairer {
         if (!query.hasEnded()) {
             absentObjects.checkTask(task);
         }
-        if (task.isSaved()
+        if (nodes.needsEvacuation(winner)) {
+            winner.replicas().forEach(replica -> evacuatedNodes.remove(nodes.getNode(replica)));
+            if (task.isSaved()) {
+                evacuateObject(winner);
+            }
+        } else if (task.isSaved()
                 && needsRepair(winner, delayMillis)
                 && (query.hasEnded()
                         || winner.sizeBytes() <= Math.max(remainingBudgetBytes, UNBUDGETED_OBJECT_BYTES))) {
             // A result cannot be recomputed, so it is repaired whatever the budget.
             remainingBudgetBytes -= winner.sizeBytes();
             objectsToRepair.add(winner.attemptId());
+        }
+    }
+
+    /** The copy precedes all others, whatever the budget. One that has started already becomes urgent. */
+    private void evacuateObject(SavedObject winner) {
+        RemoteSpoolNode target = repairTargets.get(winner.attemptId());
+        if (target == null) {
+            objectsToRepair.addFirst(winner.attemptId());
+        } else if (!finishedRepairs.contains(winner.attemptId())) {
+            sendCopyCommand(winner, target);
         }
     }
 
@@ -322,14 +345,18 @@ final class ReplicaRepairer {
     }
 
     private void startRepair(SavedObject winner, RemoteSpoolNode target) {
+        repairTargets.put(winner.attemptId(), target);
+        targets.addCopy(target, winner);
+        sendCopyCommand(winner, target);
+    }
+
+    private void sendCopyCommand(SavedObject winner, RemoteSpoolNode target) {
         List<SpoolEndpoint> sources = winner.replicas().stream()
                 .filter(replica -> nodes.getNode(replica).isReachable())
                 .sorted(Comparator.comparing(replica -> nodes.getNode(replica).isDiskStalled()))
                 .toList();
-        repairTargets.put(winner.attemptId(), target);
-        targets.addCopy(target, winner);
         // A deletion of an earlier surplus replica must not follow the copy.
         target.cancelDeletion(winner.attemptId());
-        target.send(new CopyObject(context.getTerm(), winner.withReplicas(sources)));
+        target.send(new CopyObject(context.getTerm(), winner.withReplicas(sources), nodes.needsEvacuation(winner)));
     }
 }

@@ -21,6 +21,7 @@ import dev.bobbin.spool.SpoolControlMessage.EndQuery;
 import dev.bobbin.spool.SpoolControlMessage.Heartbeat;
 import dev.bobbin.spool.SpoolControlMessage.Inventory;
 import dev.bobbin.spool.SpoolControlMessage.LogPositionSaved;
+import dev.bobbin.spool.SpoolControlMessage.PermitStop;
 import dev.bobbin.spool.SpoolControlMessage.ReplicaLost;
 import dev.bobbin.spool.SpoolControlMessage.Report;
 import dev.bobbin.spool.SpoolControlMessage.ScrubObjects;
@@ -39,6 +40,9 @@ import org.slf4j.LoggerFactory;
 /** Keeps the spool nodes and the log in agreement: registers nodes, deletes garbage and finds missing replicas. */
 public final class SpoolManager {
     private static final Logger LOG = LoggerFactory.getLogger(SpoolManager.class);
+
+    /** By this time after a node's loss, its writers have replaced it, and the objects that it had sealed are committed. */
+    private static final long WRITE_RECOVERY_MILLIS = 10_000;
 
     private final LeaderContext context;
     private final ClusterState state;
@@ -140,8 +144,11 @@ public final class SpoolManager {
         nodes.getAll().forEach(node -> node.restartTimers(context.getMillis()));
     }
 
-    /** @param repairBudgetBytes returns the space that the repair of running queries' objects may take */
-    public void runPeriodicChecks(LongSupplier repairBudgetBytes) {
+    /**
+     * @param repairBudgetBytes returns the space that the repair of running queries' objects may take
+     * @param beforeStop runs before a node is permitted to stop
+     */
+    public void runPeriodicChecks(LongSupplier repairBudgetBytes, Runnable beforeStop) {
         refreshHealth();
         for (RemoteSpoolNode node : nodes.getAll()) {
             if (node.isInventoryDue(context.getMillis())) {
@@ -149,7 +156,22 @@ public final class SpoolManager {
             }
         }
         logWitnesses.checkWaiters();
-        repairer.scanIfNeeded(repairBudgetBytes);
+        List<RemoteSpoolNode> stoppable = repairer.scanIfNeeded(repairBudgetBytes).stream()
+                .filter(this::canWritesSurviveStop)
+                .toList();
+        if (!stoppable.isEmpty()) {
+            beforeStop.run();
+            stoppable.forEach(node -> node.send(new PermitStop(context.getTerm())));
+        }
+    }
+
+    /** The log does not name the other replica of an uncommitted object, so any node that is leaving too may be its holder. */
+    private boolean canWritesSurviveStop(RemoteSpoolNode node) {
+        return node.hasPassedWriteBarrier()
+                || nodes.getAll().stream()
+                        .allMatch(other -> other.equals(node)
+                                || (other.isReadable() && !other.isStopping())
+                                || nodes.isAbsentFor(other, WRITE_RECOVERY_MILLIS));
     }
 
     /** Checks soon whether the nodes still hold an object that a reader could not get. */
@@ -232,6 +254,10 @@ public final class SpoolManager {
         boolean healthMayChange = !node.isReachable() || node.reportsDraining() != heartbeat.draining();
         boolean wasDiskStalled = node.isDiskStalled();
         node.recordHeartbeat(heartbeat, context.getMillis());
+        if (heartbeat.stopping()) {
+            node.send(new SetDraining(context.getTerm(), true));
+            repairer.requestScan();
+        }
         if (node.isDiskStalled() != wasDiskStalled) {
             LOG.warn(
                     "The disk of spool node {} is now {}",

@@ -89,8 +89,27 @@ public final class SpoolNodes {
     /** Returns whether the node gets no new objects, and its replicas are moved to other nodes. */
     boolean isDraining(RemoteSpoolNode node) {
         return node.reportsDraining()
+                || node.hasStopNotice()
                 || node.isDiskStalled()
                 || context.getState().isDraining(node.getId());
+    }
+
+    /** Returns whether the object is on a stopping node, and on none that is known to stay. */
+    boolean needsEvacuation(SavedObject winner) {
+        List<RemoteSpoolNode> holders =
+                winner.replicas().stream().map(this::getNode).toList();
+        return holders.stream().anyMatch(RemoteSpoolNode::isStopping)
+                && holders.stream().noneMatch(this::isWritable);
+    }
+
+    public long countStoppedSince(List<SpoolEndpoint> endpoints, long startMillis) {
+        return endpoints.stream()
+                .filter(endpoint -> getNode(endpoint).hasStoppedSince(startMillis))
+                .count();
+    }
+
+    boolean isWritable(RemoteSpoolNode node) {
+        return node.isReachable() && !isDraining(node);
     }
 
     boolean isQuarantined(RemoteSpoolNode node) {
@@ -141,9 +160,7 @@ public final class SpoolNodes {
         }
         outage.updateAwaitedNodes(nodes.values());
         List<RemoteSpoolNode> previous = writable;
-        writable = nodes.values().stream()
-                .filter(node -> node.isReachable() && !isDraining(node))
-                .toList();
+        writable = nodes.values().stream().filter(this::isWritable).toList();
         return changed || !writable.equals(previous);
     }
 }

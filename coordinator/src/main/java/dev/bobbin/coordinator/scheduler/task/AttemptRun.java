@@ -9,6 +9,7 @@ import dev.bobbin.coordinator.scheduler.term.StateMachine;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.state.AttemptSummary;
+import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.StageTotals;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
@@ -43,15 +44,20 @@ final class AttemptRun {
     /**
      * What was sent to the worker to start the attempt.
      *
-     * @param preferredSpoolNodes the nodes that should get the replicas
+     * @param spoolNodes the nodes that should get the replicas, then spares; empty for an adopted attempt
      * @param commandBytes the size of the task's inputs, and of the stage's descriptor if that was sent too
      */
-    record Assignment(List<SpoolEndpoint> preferredSpoolNodes, long commandBytes, boolean speculative) {}
+    record Assignment(List<SpoolEndpoint> spoolNodes, long commandBytes, boolean speculative) {
+        List<SpoolEndpoint> getPreferredSpoolNodes() {
+            return spoolNodes.subList(0, Math.min(spoolNodes.size(), ClusterState.REPLICA_COUNT));
+        }
+    }
 
     private final AttemptId id;
     private final TaskRun task;
     private final RemoteWorker worker;
     private final Assignment assignment;
+    private final long assignmentMillis;
     private SlotClass slotClass;
     private Phase phase = Phase.QUEUED;
     private long startMillis;
@@ -77,6 +83,7 @@ final class AttemptRun {
         this.worker = worker;
         this.slotClass = slotClass;
         this.assignment = assignment;
+        this.assignmentMillis = context.getMillis();
         this.startMillis = context.getMillis();
         this.startEpochMillis = context.getEpochMillis();
         this.lastProgressMillis = startMillis;
@@ -105,6 +112,10 @@ final class AttemptRun {
 
     Assignment getAssignment() {
         return assignment;
+    }
+
+    long getAssignmentMillis() {
+        return assignmentMillis;
     }
 
     SlotClass getSlotClass() {

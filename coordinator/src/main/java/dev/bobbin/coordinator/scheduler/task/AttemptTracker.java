@@ -19,6 +19,7 @@ import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
 import dev.bobbin.coordinator.state.Admission;
 import dev.bobbin.coordinator.state.AttemptSummary;
+import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.AttemptEnded;
 import dev.bobbin.coordinator.state.LogRecord.TaskCommitted;
@@ -29,6 +30,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.spool.SavedObject;
+import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
 import java.util.List;
 import java.util.Optional;
@@ -184,7 +186,7 @@ final class AttemptTracker {
         }
         workers.recordSuccess(attempt.getWorker(), task.removeFailedWorkerIds());
         if (!result.hedged()) {
-            spool.getNodes().recordWrite(attempt.getAssignment().preferredSpoolNodes(), output);
+            spool.getNodes().recordWrite(attempt.getAssignment().getPreferredSpoolNodes(), output);
         }
         Admission admission = run.getState().getAdmission();
         AttemptStatistics logged =
@@ -243,8 +245,7 @@ final class AttemptTracker {
             waitForInput(attempt, failed.unavailableInput(), failure);
         } else if (failure.hasCode(SpoolErrorCode.SPOOL_FULL)) {
             delayTask(task, OutageTimer.getRetryDelayMillis(waitForSpace(attempt, false)));
-        } else if (!failure.hasCode(SpoolErrorCode.SPOOL_WRITE_FAILED)
-                || spool.getNodes().canWrite()) {
+        } else if (!failure.hasCode(SpoolErrorCode.SPOOL_WRITE_FAILED) || couldWrite(attempt)) {
             state = AttemptState.FAILED;
             attempt.getWorker().recordFailure(failure.name(), context.getMillis());
             task.recordReportedError(failure.name(), context.getMillis());
@@ -253,6 +254,14 @@ final class AttemptTracker {
             delayTask(task, RETRY_DELAYS_MILLIS[Math.min(failureCount, RETRY_DELAYS_MILLIS.length - 1)]);
         }
         logEnd(attempt, state, failed.statistics(), failure);
+    }
+
+    /** Returns false if the spool accepts no writes, or if termination notices explain the failure. A write with a spare node survives one. */
+    private boolean couldWrite(AttemptRun attempt) {
+        List<SpoolEndpoint> candidates = attempt.getAssignment().spoolNodes();
+        long stoppedCount = spool.getNodes().countStoppedSince(candidates, attempt.getAssignmentMillis());
+        int toleratedCount = candidates.size() > ClusterState.REPLICA_COUNT ? 1 : 0;
+        return spool.getNodes().canWrite() && stoppedCount <= toleratedCount;
     }
 
     /**

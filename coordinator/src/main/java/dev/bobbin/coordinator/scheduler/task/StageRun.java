@@ -100,12 +100,18 @@ final class StageRun {
                     .forEachOrdered(task -> task.enqueueIfNeeded(
                             task.getState().absentWinner() == null ? TaskQueue.NEW : TaskQueue.INTERRUPTED));
             // Attempts that are still running may be waiting for an input that has now been recomputed.
-            attempts.stream().map(AttemptRun::getWorker).distinct().forEach(descriptors::updateWorker);
+            relocateInputs();
         }
         return attempts.stream()
                 .filter(attempt ->
                         !state.isNeeded() || !attempt.getTask().getState().canWin(attempt.getId()))
                 .toList();
+    }
+
+    /** Sends the inputs that have moved to the workers with live attempts. The stage must be runnable. */
+    void relocateInputs() {
+        descriptors.expireLocations();
+        attempts.stream().map(AttemptRun::getWorker).distinct().forEach(descriptors::updateWorker);
     }
 
     /** Returns whether every task is saved or has a proposed commit. */

@@ -9,7 +9,6 @@ import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
-import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayList;
@@ -29,9 +28,6 @@ final class TaskDispatcher {
     /** Filling a large cluster takes many passes, so that other events are handled in between. */
     private static final int MAX_TURNS_PER_PASS = 32;
 
-    /** A task with this many failed attempts avoids the workers on which other tasks have failed too. */
-    private static final int MIN_FAILURE_COUNT_FOR_EXCLUSION = 3;
-
     static final long LARGE_COMMAND_BYTES = 1L << 20;
 
     /**
@@ -46,6 +42,7 @@ final class TaskDispatcher {
     private final WorkerPool workers;
     private final SpoolManager spool;
     private final RetryRateLimiter retryLimiter;
+    private final RetryPlacement retryPlacement;
     private final SlotClassPolicy policy;
     private final MemoryIsolation memoryIsolation;
 
@@ -62,6 +59,7 @@ final class TaskDispatcher {
         this.workers = workers;
         this.spool = spool;
         this.retryLimiter = retryLimiter;
+        this.retryPlacement = new RetryPlacement(context, workers, retryLimiter);
         this.policy = new SlotClassPolicy(context, registry, workers);
         this.memoryIsolation = new MemoryIsolation(workers, registry);
     }
@@ -130,8 +128,12 @@ final class TaskDispatcher {
             if (canUseFreeSlot(stage)
                     && (dispatchAtRetryRate(stage, TaskQueue.INTERRUPTED)
                             || dispatchAtRetryRate(stage, TaskQueue.DISPLACED)
-                            || dispatchFrom(stage, TaskQueue.REPEATED)
-                            || dispatchFrom(stage, TaskQueue.NEW))) {
+                            || dispatchFrom(stage, TaskQueue.REPEATED))) {
+                return true;
+            }
+        }
+        for (StageRun stage : registry.getStages(run)) {
+            if (canUseFreeSlot(stage) && dispatchFrom(stage, TaskQueue.NEW)) {
                 return true;
             }
         }
@@ -207,8 +209,7 @@ final class TaskDispatcher {
     }
 
     private Predicate<RemoteWorker> selectWorkers(TaskRun task) {
-        Predicate<RemoteWorker> acceptable =
-                memoryIsolation.restrictWorkers(task, task.acceptsAnyWorker() ? _ -> true : selectOtherWorkers(task));
+        Predicate<RemoteWorker> acceptable = memoryIsolation.restrictWorkers(task, retryPlacement.selectWorkers(task));
         long commandBytes = (long) task.getEncodedInputs().length
                 + task.getStage().getState().getPlan().fragment().length;
         return commandBytes <= LARGE_COMMAND_BYTES ? acceptable : acceptable.and(this::canTakeLargeCommand);
@@ -222,43 +223,13 @@ final class TaskDispatcher {
                 <= MAX_UNCONFIRMED_COMMAND_BYTES;
     }
 
-    /** Two attempts never share a worker. A retry avoids the workers on which it failed and failing racks, if any is left. */
-    private Predicate<RemoteWorker> selectOtherWorkers(TaskRun task) {
-        Predicate<RemoteWorker> required = worker -> !task.hasAttemptOn(worker);
-        Predicate<RemoteWorker> isUntried = required.and(worker -> !task.avoidsWorker(worker));
-        Predicate<RemoteWorker> isHealthy = isUntried.and(selectHealthyWorkers(task));
-        for (Predicate<RemoteWorker> preferred :
-                List.of(isHealthy.and(worker -> !retryLimiter.isOnFailingRack(worker)), isHealthy, isUntried)) {
-            if (workers.getActive().stream().anyMatch(preferred)) {
-                return preferred;
-            }
-        }
-        return required;
-    }
-
-    /**
-     * Workers that fail quickly have the only free slots of a busy cluster. A task's last attempts therefore exclude the workers that have
-     * recently reported its error. An error on most workers is no evidence against any of them.
-     */
-    private Predicate<RemoteWorker> selectHealthyWorkers(TaskRun task) {
-        TaskRun.ReportedError error = task.findReportedError().orElse(null);
-        if (error == null || task.getState().getFailedAttempts().size() < MIN_FAILURE_COUNT_FOR_EXCLUSION) {
-            return _ -> true;
-        }
-        long startMillis = error.firstMillis() - context.getSettings().quarantineMillis();
-        Predicate<RemoteWorker> isHealthy = worker -> !worker.hasFailedSince(error.name(), startMillis);
-        long healthyCount = workers.getActive().stream().filter(isHealthy).count();
-        return 2 * healthyCount >= workers.getActive().size() ? isHealthy : _ -> true;
-    }
-
     private void startAttempt(TaskRun task, RemoteWorker worker, SlotClass slotClass, boolean speculative) {
         AttemptId attemptId = task.createAttemptId(context.getTerm());
         byte[] inputs = task.getEncodedInputs();
         List<SpoolEndpoint> spoolNodes = spool.selectWriteNodes(worker.getInfo().host());
         registry.addWorker(task.getStage().getQuery(), worker);
         long commandBytes = task.getStage().getDescriptors().updateWorker(worker) + inputs.length;
-        AttemptRun.Assignment assignment =
-                new AttemptRun.Assignment(spoolNodes.subList(0, ClusterState.REPLICA_COUNT), commandBytes, speculative);
+        AttemptRun.Assignment assignment = new AttemptRun.Assignment(spoolNodes, commandBytes, speculative);
         registry.addAttempt(new AttemptRun(attemptId, task, worker, slotClass, assignment, context));
         worker.send(new WorkerControlMessage.StartAttempt(
                 context.getTerm(),

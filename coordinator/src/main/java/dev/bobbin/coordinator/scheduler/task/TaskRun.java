@@ -36,6 +36,9 @@ final class TaskRun {
     /** The name of the last error that a worker reported for the task, and the time of the first one. */
     record ReportedError(String name, long firstMillis) {}
 
+    /** How many workers were lost while they ran the task, and the uptime that the last one reached. */
+    record WorkerLosses(int count, long lastUptimeMillis) {}
+
     private final StageRun stage;
     private final int index;
     private final List<AttemptRun> attempts = new ArrayList<>(0);
@@ -53,6 +56,7 @@ final class TaskRun {
     private @Nullable OutageTimer inputOutageTimer;
     private @Nullable OutageTimer spaceOutageTimer;
     private @Nullable ReportedError reportedError;
+    private @Nullable WorkerLosses workerLosses;
     private TaskQueue retryQueue = TaskQueue.REPEATED;
 
     /** Above 1 while all live attempts are stragglers. */
@@ -227,6 +231,18 @@ final class TaskRun {
     void recordWorkerFailure(RemoteWorker worker) {
         avoidWorker(worker);
         failedWorkerIds.add(worker.getId());
+    }
+
+    boolean hasFailedOn(RemoteWorker worker) {
+        return failedWorkerIds.contains(worker.getId());
+    }
+
+    void recordWorkerLoss(long uptimeMillis) {
+        workerLosses = new WorkerLosses(workerLosses == null ? 1 : workerLosses.count() + 1, uptimeMillis);
+    }
+
+    Optional<WorkerLosses> findWorkerLosses() {
+        return Optional.ofNullable(workerLosses);
     }
 
     void recordReportedError(String errorName, long nowMillis) {

@@ -48,6 +48,7 @@ public final class TaskScheduler {
                 context,
                 queries,
                 registry,
+                workers,
                 tracker,
                 retryLimiter,
                 new ShortTailMonitor(context, speculator::replaceStragglers));
@@ -99,6 +100,17 @@ public final class TaskScheduler {
                     context.runForQuery(run.getId(), () -> speculator.replaceStragglers(stage));
                 }
             }
+        }
+    }
+
+    /** Sends the present replicas of their inputs to the workers with live attempts, before a node with former ones stops. */
+    public void relocateInputs() {
+        for (QueryRun run : queries.getRunning()) {
+            context.runForQuery(
+                    run.getId(),
+                    () -> registry.getStages(run).stream()
+                            .filter(StageRun::isRunnable)
+                            .forEach(StageRun::relocateInputs));
         }
     }
 

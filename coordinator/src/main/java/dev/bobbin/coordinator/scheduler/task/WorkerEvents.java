@@ -11,6 +11,7 @@ import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.scheduler.worker.WorkerListener;
+import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
@@ -25,6 +26,7 @@ final class WorkerEvents implements WorkerListener {
     private final LeaderContext context;
     private final LiveQueries queries;
     private final TaskRegistry registry;
+    private final WorkerPool workers;
     private final AttemptTracker tracker;
     private final RetryRateLimiter retryLimiter;
     private final ShortTailMonitor shortTails;
@@ -33,12 +35,14 @@ final class WorkerEvents implements WorkerListener {
             LeaderContext context,
             LiveQueries queries,
             TaskRegistry registry,
+            WorkerPool workers,
             AttemptTracker tracker,
             RetryRateLimiter retryLimiter,
             ShortTailMonitor shortTails) {
         this.context = context;
         this.queries = queries;
         this.registry = registry;
+        this.workers = workers;
         this.tracker = tracker;
         this.retryLimiter = retryLimiter;
         this.shortTails = shortTails;
@@ -123,8 +127,22 @@ final class WorkerEvents implements WorkerListener {
         });
     }
 
+    /** An attempt that is not expected to end in time starts again at once, if another worker can run it. */
     @Override
-    public void onLost(RemoteWorker worker, Set<AttemptId> survivingIds, boolean leaderIsolated) {
+    public void onStopping(RemoteWorker worker, long stopDelayMillis) {
+        if (workers.getActive().isEmpty()) {
+            return;
+        }
+        forEachAttempt(worker, attempt -> {
+            if (!attempt.hasStarted() || attempt.estimateRemainingMillis() > stopDelayMillis) {
+                attempt.getTask().markInterrupted(attempt);
+                tracker.cancelAttempt(attempt);
+            }
+        });
+    }
+
+    @Override
+    public void onLost(RemoteWorker worker, Set<AttemptId> survivingIds, boolean countsAsFailure) {
         Failure failure =
                 Failure.of(CoordinatorErrorCode.WORKER_LOST, "Lost the connection to worker " + worker.getId());
         retryLimiter.recordLoss(worker);
@@ -135,11 +153,14 @@ final class WorkerEvents implements WorkerListener {
                 task.requeueIfNeeded();
                 return;
             }
+            if (countsAsFailure && attempt.hasStarted()) {
+                task.recordWorkerLoss(worker.getUptimeMillis(context.getMillis()));
+            }
             task.avoidWorker(worker);
             if (task.getAttempts().size() == 1) {
                 task.markInterrupted(attempt);
             }
-            tracker.abandonAttempt(attempt, leaderIsolated ? AttemptState.CANCELED : AttemptState.FAILED, failure);
+            tracker.abandonAttempt(attempt, countsAsFailure ? AttemptState.FAILED : AttemptState.CANCELED, failure);
         });
     }
 

@@ -30,6 +30,7 @@ public final class RemoteWorker {
     private int consecutiveBlockedCount;
     private Phase phase = Phase.RESPONSIVE;
     private boolean shuttingDown;
+    private long startMillis;
     private boolean savedTask;
     private long lastHeartbeatMillis;
     private long lastProgressMillis;
@@ -39,6 +40,7 @@ public final class RemoteWorker {
         this.info = info;
         this.peer = peer;
         this.lastHeartbeatMillis = nowMillis;
+        this.startMillis = nowMillis;
     }
 
     public String getId() {
@@ -128,8 +130,17 @@ public final class RemoteWorker {
         return shuttingDown;
     }
 
-    void setShuttingDown(boolean newShuttingDown) {
-        shuttingDown = newShuttingDown;
+    void markShuttingDown() {
+        shuttingDown = true;
+    }
+
+    /** Returns the age of the worker's process, which a failover does not reset. */
+    public long getUptimeMillis(long nowMillis) {
+        return nowMillis - startMillis;
+    }
+
+    void recordUptime(long uptimeMillis, long nowMillis) {
+        startMillis = nowMillis - uptimeMillis;
     }
 
     long getLastHeartbeatMillis() {

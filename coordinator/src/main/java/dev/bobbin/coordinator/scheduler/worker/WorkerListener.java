@@ -19,11 +19,15 @@ public interface WorkerListener {
     /** The worker has sent nothing for {@code scheduler.suspicion-timeout}. Its attempts may still succeed. */
     void onSuspected(RemoteWorker worker);
 
+    /** The worker stops after {@code stopDelayMillis}. This is repeated with each of its heartbeats. */
+    void onStopping(RemoteWorker worker, long stopDelayMillis);
+
     /**
      * The worker's connection has closed or was replaced.
      *
      * @param survivingIds the attempts that the worker has reported again on a new connection
-     * @param leaderIsolated whether most workers are unresponsive, so that the cause may be the leader's own network
+     * @param countsAsFailure false if the stop was announced, or if most workers are unresponsive, so that the cause may be the
+     *     leader's own network
      */
-    void onLost(RemoteWorker worker, Set<AttemptId> survivingIds, boolean leaderIsolated);
+    void onLost(RemoteWorker worker, Set<AttemptId> survivingIds, boolean countsAsFailure);
 }

@@ -135,8 +135,10 @@ public final class WorkerMonitor {
         switch (report) {
             case Heartbeat heartbeat -> {
                 heartbeat.attempts().forEach(progress -> listener.onProgress(worker, progress));
-                if (worker.isShuttingDown() != heartbeat.draining()) {
-                    workers.updateWorker(worker, () -> worker.setShuttingDown(heartbeat.draining()));
+                worker.recordUptime(heartbeat.uptimeMillis(), context.getMillis());
+                if (heartbeat.stopDelayMillis() != null) {
+                    workers.updateWorker(worker, worker::markShuttingDown);
+                    listener.onStopping(worker, heartbeat.stopDelayMillis());
                 }
             }
             case AttemptStarted(AttemptId attemptId) ->
@@ -149,6 +151,9 @@ public final class WorkerMonitor {
     }
 
     private void registerWorker(Peer<WorkerControlMessage> peer, Register register) {
+        if (!workers.isKnown(register.worker().nodeId())) {
+            forgetReplacedWorker();
+        }
         Set<AttemptId> reportedIds = new HashSet<>();
         register.attempts().forEach(progress -> reportedIds.add(progress.attemptId()));
         register.results().forEach(result -> reportedIds.add(result.attemptId()));
@@ -165,6 +170,18 @@ public final class WorkerMonitor {
         absentSinceMillis.remove(worker.getId());
         context.getLog().append(new WorkerJoined(worker.getInfo()));
         listener.onRegistered(worker, register);
+    }
+
+    /** A new worker replaces the one that was lost first, so that replacements under new IDs do not add to the planning width. */
+    private void forgetReplacedWorker() {
+        absentSinceMillis.entrySet().stream()
+                .filter(absence -> !awaitedWorkerIds.contains(absence.getKey()))
+                .min(Map.Entry.<String, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
+                .map(Map.Entry::getKey)
+                .ifPresent(nodeId -> {
+                    absentSinceMillis.remove(nodeId);
+                    context.getLog().append(new WorkerForgotten(nodeId));
+                });
     }
 
     private void scheduleWorkerExpiry(String nodeId) {
@@ -184,8 +201,8 @@ public final class WorkerMonitor {
     }
 
     private void removeWorker(RemoteWorker worker, Set<AttemptId> survivingIds) {
-        boolean leaderIsolated = isMajorityUnresponsive();
+        boolean countsAsFailure = !workers.isDraining(worker) && !isMajorityUnresponsive();
         workers.remove(worker);
-        listener.onLost(worker, survivingIds, leaderIsolated);
+        listener.onLost(worker, survivingIds, countsAsFailure);
     }
 }

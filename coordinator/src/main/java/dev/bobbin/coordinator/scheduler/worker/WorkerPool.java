@@ -129,10 +129,15 @@ public final class WorkerPool {
         if (worker.isSuspected()) {
             return NodeState.SUSPECTED;
         }
-        if (worker.isShuttingDown() || context.getState().isDraining(worker.getId())) {
+        if (isDraining(worker)) {
             return worker.getAttemptCount() == 0 ? NodeState.DRAINED : NodeState.DRAINING;
         }
         return quarantine.contains(worker.getId()) ? NodeState.QUARANTINED : NodeState.ACTIVE;
+    }
+
+    /** Returns whether the worker's stop was announced, by a termination notice or by an operator. */
+    boolean isDraining(RemoteWorker worker) {
+        return worker.isShuttingDown() || context.getState().isDraining(worker.getId());
     }
 
     /** Called when the node's drain mark or quarantine has changed. */
