@@ -7,6 +7,7 @@ import dev.bobbin.execution.operator.BatchFilter;
 import dev.bobbin.execution.operator.ColumnSubset;
 import dev.bobbin.execution.operator.Sources;
 import dev.bobbin.execution.task.TaskContext;
+import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.functions.expression.RowSelector;
@@ -16,14 +17,17 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.ScanFilter;
 import dev.bobbin.spi.ScanProgressListener;
 import dev.bobbin.spi.ScanRequest;
-import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.memory.SavedRows;
+import dev.bobbin.spi.scan.ReadAheadSource;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Reads a task's splits of one table, with the scan's predicate and the runtime filters above it pushed into the reader. */
@@ -55,16 +59,27 @@ public final class ScanOperator {
                 createFilters(scan, pushedConjuncts, runtimeFilters, task),
                 createPruningPredicate(scan, pushedConjuncts, runtimeFilters),
                 yieldHook);
-        Catalogs catalogs = task.getEnvironment().getCatalogs();
-        TableHandle table = catalogs.beginScan(task.getSession(), scan.table());
-        BatchSource rows = catalogs.openWithReadAhead(table, splits, request)
-                .orElseGet(() -> Sources.concatenate(
-                        splits.size(), index -> catalogs.openSplit(table, splits.get(index), request)));
+        BatchSource rows = openSplits(scan.table(), splits, request, task.getEnvironment());
         if (fullyPushed) {
             return rows;
         }
         RowSelector selector = ExpressionCompiler.compileFilter(volatilePredicate, task.createEvaluationContext());
         return Sources.transform(rows, new BatchFilter(selector, Ints.toArray(scan.outputColumns())));
+    }
+
+    private static BatchSource openSplits(
+            TableHandle table, List<Split> splits, ScanRequest request, TaskEnvironment environment) {
+        if (SavedRows.isSaved(table)) {
+            return Sources.concatenate(splits.size(), index -> SavedRows.openSplit(splits.get(index), request));
+        }
+        Catalog catalog = environment.getCatalogs().getCatalog(table.catalog());
+        TableHandle scanned = catalog.beginScan(environment.getSession(), table);
+        Function<Split, BatchSource> opener = split -> catalog.openSplit(scanned, split, request);
+        return switch (catalog.getReadLatency(scanned)) {
+            case NONE -> Sources.concatenate(splits.size(), index -> opener.apply(splits.get(index)));
+            case DISK -> new ReadAheadSource(splits, opener);
+            case NETWORK -> new ReadAheadSource(splits, opener, environment::awaitStorage);
+        };
     }
 
     /** Keeps the order of the conjuncts, and puts the runtime filters, sparsest first, before the first that searches text. */

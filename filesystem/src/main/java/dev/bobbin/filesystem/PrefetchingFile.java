@@ -1,16 +1,13 @@
 package dev.bobbin.filesystem;
 
 import com.google.common.collect.Iterables;
-import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.error.Failure;
 import dev.bobbin.spi.io.BackgroundIo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +28,14 @@ final class PrefetchingFile implements InputFile {
         /** The offset of the announced range, or of the merged ranges, that this block is a part of. */
         private final long sequenceOffset;
 
-        private @Nullable Future<byte[]> bytes;
+        private @Nullable CompletableFuture<byte[]> bytes;
 
         Block(Range range, long sequenceOffset) {
             this.range = range;
             this.sequenceOffset = sequenceOffset;
         }
 
-        Future<byte[]> startFetch() {
+        CompletableFuture<byte[]> startFetch() {
             if (bytes == null) {
                 bytes = BackgroundIo.supply(() -> fetcher.apply(range));
             }
@@ -118,7 +115,7 @@ final class PrefetchingFile implements InputFile {
     }
 
     private byte[] awaitBlock(Block block) {
-        Future<byte[]> bytes = block.startFetch();
+        CompletableFuture<byte[]> bytes = block.startFetch();
         long offset = block.range.offset();
         blocks.subMap(block.sequenceOffset, offset).values().forEach(Block::release);
         for (Block next : Iterables.limit(blocks.tailMap(offset, false).values(), BLOCKS_AHEAD)) {
@@ -126,14 +123,7 @@ final class PrefetchingFile implements InputFile {
                 var _ = next.startFetch();
             }
         }
-        try {
-            return bytes.get();
-        } catch (ExecutionException e) {
-            throw new BobbinException(Failure.from(e), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw FileStorage.createError("read", entry.location(), e);
-        }
+        return BackgroundIo.awaitCancellably(bytes);
     }
 
     @Override

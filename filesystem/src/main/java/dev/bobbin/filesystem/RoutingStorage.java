@@ -2,6 +2,7 @@ package dev.bobbin.filesystem;
 
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.spi.ReadLatency;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,10 @@ public final class RoutingStorage implements FileStorage {
     @Override
     public void deleteEmptyDirectories(String directory) {
         getStorage(directory).deleteEmptyDirectories(directory);
+    }
+
+    public static ReadLatency getReadLatency(String location) {
+        return LocalStorage.isLocalLocation(location) ? ReadLatency.DISK : ReadLatency.NETWORK;
     }
 
     private FileStorage getStorage(String location) {

@@ -72,8 +72,7 @@ public interface Catalog {
     /** Reads one split. Workers call this. A missing, changed or corrupt file raises an error that names it. */
     BatchSource openSplit(TableHandle table, Split split, ScanRequest request);
 
-    /** Returns whether opening a split waits for storage, and so should start before its rows are needed. */
-    default boolean opensSplitsEarly(TableHandle table) {
-        return false;
+    default ReadLatency getReadLatency(TableHandle table) {
+        return ReadLatency.NONE;
     }
 }

@@ -4,9 +4,11 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.node.TableHandle;
-import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
+import java.util.Optional;
 
 /** Cached {@code TableContents}, bound to the session of one query. */
 public record StoredTable(TableHandle handle, TableContents contents, Session session) implements Table {
@@ -46,7 +48,16 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     }
 
     @Override
-    public List<Split> listSplits(List<Column> columns, Expression filter) {
-        return contents.listSplits(session, columns, filter);
+    public Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
+        return contents.applyFilter(session, filter).map(result -> {
+            TableHandle filtered =
+                    handle.withPushdown(new Pushdown.Selection(filter.columns(), result.appliedFilter()));
+            return new FilterResult<>(new StoredTable(filtered, result.table(), session), result.appliedFilter());
+        });
+    }
+
+    @Override
+    public SplitSource openSplitSource(List<Column> columns, Expression filter) {
+        return contents.openSplitSource(session, columns, filter);
     }
 }

@@ -2,17 +2,42 @@ package dev.bobbin.spi;
 
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.split.SplitListing;
+import dev.bobbin.spi.split.SplitSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
-/** One version of a table, as a coordinator sees it. */
+/**
+ * One version of a table, as a coordinator sees it. The planner offers it filters before it requests any statistics, then limits, and
+ * lists the splits last. A table that results from an offer has it in its handle, from {@link TableHandle#withPushdown}.
+ */
 public interface Table extends TableDescription {
     TableHandle getHandle();
 
+    /** Applies those conjuncts that the connector evaluates exactly as the engine does, and without an error. */
+    default Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
+        return Optional.empty();
+    }
+
+    /** Returns a table that may omit any rows beyond the limit's count. The engine drops a surplus. */
+    default Optional<Table> applyLimit(Pushdown.RowLimit limit) {
+        return Optional.empty();
+    }
+
     /**
-     * Returns the splits that may hold a row for which {@code filter}, a predicate over {@code columns}, is true. They are
-     * in storage order and as fine as the format allows; the caller packs them into tasks.
+     * Lists the splits that may hold a row for which {@code filter}, a predicate over {@code columns}, is true. Scans of them read
+     * no other columns. They are in storage order and as fine as the format allows; the caller packs them into tasks.
      */
-    List<Split> listSplits(List<Column> columns, Expression filter);
+    SplitSource openSplitSource(List<Column> columns, Expression filter);
+
+    /** Waits for all splits of {@link #openSplitSource}. */
+    default List<Split> listSplits(List<Column> columns, Expression filter) {
+        List<Split> splits = new ArrayList<>();
+        SplitListing.drain(openSplitSource(columns, filter), Long.MAX_VALUE, splits::add);
+        return splits;
+    }
 }

@@ -3,11 +3,18 @@ package dev.bobbin.spi;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression;
-import dev.bobbin.plan.stage.Split;
+import dev.bobbin.plan.node.Pushdown;
+import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
+import java.util.Optional;
 
 /** The session-independent description of one version of a stored table. */
 public interface TableContents extends TableDescription {
     /** @param session that in which {@code filter} is evaluated on partition values */
-    List<Split> listSplits(Session session, List<Column> columns, Expression filter);
+    SplitSource openSplitSource(Session session, List<Column> columns, Expression filter);
+
+    /** See {@link Table#applyFilter}. */
+    default Optional<FilterResult<TableContents>> applyFilter(Session session, Pushdown.Selection filter) {
+        return Optional.empty();
+    }
 }

@@ -6,7 +6,7 @@ import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import java.util.List;
 
-/** The columns and statistics of one version of a table. Equal data gives equal results from every method. */
+/** The columns and statistics of one version of a table. Equal data gives equal results from every method. Statistics may be loaded when they are first requested. */
 public interface TableDescription {
     List<Column> getColumns();
 

@@ -48,6 +48,7 @@ final class Attempt {
     private final AtomicReference<@Nullable CpuScheduler> permitSource = new AtomicReference<>();
     private volatile boolean cancelled;
     private volatile boolean evicted;
+    private volatile boolean waitsForStorage;
     private volatile boolean sharesHeap;
     private volatile double progress;
     private volatile @Nullable Start start;
@@ -208,12 +209,23 @@ final class Attempt {
         }
     }
 
+    /** Lets another attempt start, as {@link #waitForData} does. The time is not reported, since the leader would blame the spool for it. */
+    <T> T waitForStorage(CompletableFuture<T> future, Runnable onBlocked) {
+        waitsForStorage = true;
+        try {
+            onBlocked.run();
+            return waitFor(future);
+        } finally {
+            waitsForStorage = false;
+        }
+    }
+
     private synchronized void setBlocked(boolean blocked) {
         var _ = blocked ? blockedTime.start() : blockedTime.stop();
     }
 
     synchronized boolean isBlocked() {
-        return blockedTime.isRunning();
+        return blockedTime.isRunning() || waitsForStorage;
     }
 
     private synchronized long getBlockedMillis() {

@@ -169,6 +169,13 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
         return future.isDone() ? attempt.waitFor(future) : runWithoutCpu(() -> attempt.waitForData(future, onSlotIdle));
     }
 
+    @Override
+    public <T> T awaitStorage(CompletableFuture<T> future) {
+        return future.isDone()
+                ? attempt.waitFor(future)
+                : runWithoutCpu(() -> attempt.waitForStorage(future, onSlotIdle));
+    }
+
     private <T> T runWithoutCpu(Supplier<T> wait) {
         releaseCpu();
         try {

@@ -12,6 +12,7 @@ import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
+import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -72,8 +73,8 @@ record MisleadingCatalog(Catalog delegate) implements Catalog {
         }
 
         @Override
-        public List<Split> listSplits(List<Column> columns, Expression filter) {
-            return delegate.listSplits(columns, filter);
+        public SplitSource openSplitSource(List<Column> columns, Expression filter) {
+            return delegate.openSplitSource(columns, filter);
         }
     }
 }

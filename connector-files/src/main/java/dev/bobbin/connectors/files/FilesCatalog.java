@@ -13,6 +13,7 @@ import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.filesystem.RoutingStorage;
 import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.formats.text.CsvRecords;
 import dev.bobbin.formats.text.JsonRecords;
@@ -21,6 +22,7 @@ import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.Table;
@@ -134,7 +136,8 @@ public final class FilesCatalog implements Catalog {
                         payload.kind(),
                         payload.options(),
                         payload.hasHiddenPath(),
-                        startEpochNanos)));
+                        startEpochNanos)),
+                table.pushdowns());
     }
 
     @Override
@@ -152,8 +155,8 @@ public final class FilesCatalog implements Catalog {
     }
 
     @Override
-    public boolean opensSplitsEarly(TableHandle table) {
-        return true;
+    public ReadLatency getReadLatency(TableHandle table) {
+        return RoutingStorage.getReadLatency(root);
     }
 
     /** Lists the files anew, and keeps the schema, samples and statistics for as long as the listing stays the same. */

@@ -1,29 +1,40 @@
 package dev.bobbin.connectors.files;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.bobbin.connectors.files.ParquetFormat.ParquetFile;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.CountedTable;
-import dev.bobbin.spi.SplitListing;
+import dev.bobbin.spi.FilterResult;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.scan.PartitionPruner;
 import dev.bobbin.spi.scan.RangePruner;
+import dev.bobbin.spi.split.ListedSplit;
+import dev.bobbin.spi.split.SplitSource;
 import dev.bobbin.spi.statistics.ColumnRangeSummary;
 import dev.bobbin.spi.statistics.ColumnSample;
 import dev.bobbin.spi.statistics.TableSampler;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A fixed list of Parquet files. */
 final class ParquetTable extends CountedTable implements TableContents {
@@ -32,12 +43,22 @@ final class ParquetTable extends CountedTable implements TableContents {
 
     private record FileRowGroup(ParquetFile file, ParquetFooter.RowGroup rowGroup) {}
 
+    /** A smaller selection of partitions shares the table's sample, since its own would cost nearly as much as its scan. */
+    private static final int MIN_RESAMPLED_ROW_GROUP_COUNT = 256;
+
+    private static final int MAX_CACHED_SELECTION_COUNT = 4;
+
+    private final FileStorage storage;
     private final TableDirectory directory;
     private final SchemaUnion schema;
     private final UnreadableFiles unreadableFiles;
     private final List<ParquetFile> files;
 
     private final TableSampler sampler;
+    private final Cache<BitSet, ParquetTable> selections = Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_SELECTION_COUNT)
+            .softValues()
+            .build();
     private final Map<Column, ColumnStatistics> statistics = new ConcurrentHashMap<>();
 
     ParquetTable(
@@ -47,6 +68,18 @@ final class ParquetTable extends CountedTable implements TableContents {
             SchemaUnion schema,
             List<ParquetFile> files,
             UnreadableFiles unreadableFiles) {
+        this(storage, directory, columns, schema, files, unreadableFiles, null);
+    }
+
+    /** @param parent the table from which {@code files} were selected */
+    private ParquetTable(
+            FileStorage storage,
+            TableDirectory directory,
+            List<Column> columns,
+            SchemaUnion schema,
+            List<ParquetFile> files,
+            UnreadableFiles unreadableFiles,
+            @Nullable ParquetTable parent) {
 
         List<FileRowGroup> rowGroups = files.stream()
                 .flatMap(file -> file.footer().rowGroups().stream().map(group -> new FileRowGroup(file, group)))
@@ -60,7 +93,63 @@ final class ParquetTable extends CountedTable implements TableContents {
         this.files = files;
         this.schema = schema;
         this.unreadableFiles = unreadableFiles;
-        sampler = new TableSampler(rowGroups.size(), index -> toSamplePart(storage, rowGroups.get(index)));
+        this.storage = storage;
+        TableSampler ownSampler =
+                new TableSampler(rowGroups.size(), index -> toSamplePart(storage, rowGroups.get(index)));
+        sampler = parent == null || rowGroups.size() >= MIN_RESAMPLED_ROW_GROUP_COUNT
+                ? ownSampler
+                : ownSampler.borrowSamples(parent.sampler, column -> !isPathColumn(column));
+    }
+
+    /** Applies the conjuncts that each file's path decides. */
+    @Override
+    public Optional<FilterResult<TableContents>> applyFilter(Session session, Pushdown.Selection filter) {
+        List<Column> filterColumns = filter.columns();
+        List<Boolean> arePathColumns =
+                filterColumns.stream().map(this::isPathColumn).toList();
+        Expression pathFilter = Expressions.combineConjuncts(Expressions.splitConjuncts(filter.predicate()).stream()
+                .filter(conjunct ->
+                        Expressions.getReferencedColumns(conjunct).stream().allMatch(arePathColumns::get))
+                .toList());
+        if (pathFilter.equals(Expression.TRUE) || !unreadableFiles.isEmpty()) {
+            return Optional.empty();
+        }
+        filterColumns.forEach(schema::requireCommonType);
+        PartitionPruner pruner = new PartitionPruner(pathFilter, session);
+        BitSet selected = new BitSet();
+        for (int index = 0; index < files.size(); index++) {
+            ThreadControl.yieldIfNeeded();
+            ParquetFile file = files.get(index);
+            IntFunction<Optional<Value>> values =
+                    column -> Optional.of(file.partition().getValue(filterColumns.get(column), file.entry()));
+            if (pruner.mayMatch(values)) {
+                if (!pruner.alwaysMatches(values)) {
+                    // A conjunct fails for this path, and the scan decides whether a row reaches it.
+                    return Optional.empty();
+                }
+                selected.set(index);
+            }
+        }
+        return Optional.of(new FilterResult<>(
+                selected.cardinality() == files.size() ? this : selections.get(selected, this::selectFiles),
+                pathFilter));
+    }
+
+    private ParquetTable selectFiles(BitSet indexes) {
+        return new ParquetTable(
+                storage,
+                directory,
+                columns,
+                schema,
+                indexes.stream().mapToObj(files::get).toList(),
+                unreadableFiles,
+                this);
+    }
+
+    private boolean isPathColumn(Column column) {
+        return files.stream()
+                .allMatch(
+                        file -> file.footer().schema().findField(column.name()).isEmpty());
     }
 
     private static TableSampler.Part toSamplePart(FileStorage storage, FileRowGroup group) {
@@ -103,16 +192,15 @@ final class ParquetTable extends CountedTable implements TableContents {
     }
 
     @Override
-    public List<Split> listSplits(Session session, List<Column> scannedColumns, Expression filter) {
+    public SplitSource openSplitSource(Session session, List<Column> scannedColumns, Expression filter) {
         PartitionPruner partitionPruner = new PartitionPruner(filter, session);
         unreadableFiles.requirePruned(directory, partitionPruner, scannedColumns);
         scannedColumns.forEach(schema::requireCommonType);
         RangePruner pruner = RangePruner.compile(filter);
-        List<Split> splits = new ArrayList<>();
-        for (ParquetFile file : files) {
+        return SplitSource.of(files.stream().mapMulti((file, splits) -> {
             List<ColumnBinding> bindings = file.bindColumns(scannedColumns);
             if (!partitionPruner.mayMatch(column -> bindings.get(column).findConstant())) {
-                continue;
+                return;
             }
             List<ParquetFooter.RowGroup> groups = file.footer().rowGroups();
             for (int index = 0; index < groups.size(); index++) {
@@ -120,16 +208,15 @@ final class ParquetTable extends CountedTable implements TableContents {
                 if (pruner.mayMatch(column -> bindings.get(column).getRange(group))) {
                     ParquetFormat.RowGroupSplit target =
                             new ParquetFormat.RowGroupSplit(directory.toDataFile(file.entry()), index);
-                    SplitListing.reportSplits(1);
-                    splits.add(new Split(
+                    Split split = new Split(
                             group.getSizeBytes(),
                             estimateReadSizeBytes(group, bindings),
                             group.rowCount(),
-                            RecordCodec.encode(target)));
+                            RecordCodec.encode(target));
+                    splits.accept(new ListedSplit(split, group.rowCount()));
                 }
             }
-        }
-        return splits;
+        }));
     }
 
     private static long estimateReadSizeBytes(ParquetFooter.RowGroup group, List<ColumnBinding> bindings) {

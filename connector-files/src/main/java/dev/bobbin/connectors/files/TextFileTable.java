@@ -12,11 +12,11 @@ import dev.bobbin.formats.text.TextFile;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ColumnStatistics;
-import dev.bobbin.spi.SplitListing;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.scan.PartitionPruner;
+import dev.bobbin.spi.split.ListedSplit;
+import dev.bobbin.spi.split.SplitSource;
 import dev.bobbin.spi.statistics.TableSampler;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,7 +68,7 @@ record TextFileTable(
     }
 
     @Override
-    public List<Split> listSplits(Session session, List<Column> scannedColumns, Expression filter) {
+    public SplitSource openSplitSource(Session session, List<Column> scannedColumns, Expression filter) {
         PartitionPruner partitionPruner = new PartitionPruner(filter, session);
 
         unreadableFiles.requirePruned(directory, partitionPruner, scannedColumns);
@@ -83,8 +83,7 @@ record TextFileTable(
                 new TreeMap<>(Maps.filterKeys(sampledColumns, scannedNames::contains));
         boolean requiresKnownFields =
                 infersColumns && columns.stream().allMatch(column -> scannedNames.contains(column.name()));
-        List<Split> splits = new ArrayList<>();
-        for (TextFormat.FileHead head : heads) {
+        return SplitSource.of(heads.stream().mapMulti((head, splits) -> {
             long sizeBytes = head.entry().sizeBytes();
             long count = TextFile.isCompressed(head.entry()) ? 1 : Math.ceilDiv(sizeBytes, splitBytes);
             long rangeBytes = sizeBytes / count;
@@ -99,11 +98,10 @@ record TextFileTable(
                         pathColumns,
                         scannedSampledColumns,
                         requiresKnownFields);
-                SplitListing.reportSplits(1);
-                splits.add(new Split(rangeBytes, head.estimatedRowCount() / count, RecordCodec.encode(split)));
+                splits.accept(new ListedSplit(
+                        new Split(rangeBytes, head.estimatedRowCount() / count, RecordCodec.encode(split)), 0));
             }
-        }
-        return splits;
+        }));
     }
 
     private Optional<Value> findPartitionValue(TextFormat.FileHead head, Column column) {

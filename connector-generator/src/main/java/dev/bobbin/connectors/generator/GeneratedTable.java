@@ -15,10 +15,11 @@ import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.ScanRequest;
-import dev.bobbin.spi.SplitListing;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.scan.ColumnSource;
 import dev.bobbin.spi.scan.FilteringScan;
+import dev.bobbin.spi.split.ListedSplit;
+import dev.bobbin.spi.split.SplitSource;
 import dev.bobbin.spi.statistics.ColumnSample;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -79,16 +80,14 @@ final class GeneratedTable implements Table {
     }
 
     @Override
-    public List<Split> listSplits(List<Column> columns, Expression filter) {
+    public SplitSource openSplitSource(List<Column> columns, Expression filter) {
         int partCount = getPartCount(ROWS_PER_SPLIT, MAX_SPLIT_COUNT);
         long rowCount = Math.ceilDiv(getRowCount(), partCount);
         long sizeBytes = rowCount * NOMINAL_VALUE_SIZE_BYTES * getColumns().size();
-        return IntStream.range(0, partCount)
-                .mapToObj(part -> {
-                    SplitListing.reportSplits(1);
-                    return new Split(sizeBytes, rowCount, RecordCodec.encode(new Part(part, partCount)));
-                })
-                .toList();
+        return SplitSource.of(IntStream.range(0, partCount)
+                .mapToObj(part -> new ListedSplit(
+                        new Split(sizeBytes, rowCount, RecordCodec.encode(new Part(part, partCount))),
+                        generator.getMinPartRowCount(partCount))));
     }
 
     BatchSource openSplit(Split split, ScanRequest request) {

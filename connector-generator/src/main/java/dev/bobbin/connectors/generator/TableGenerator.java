@@ -18,6 +18,11 @@ public interface TableGenerator {
         return getRowCount();
     }
 
+    /** Returns a lower bound of the rows in each of {@code partCount} parts. */
+    default long getMinPartRowCount(int partCount) {
+        return getMaxPartCount() / partCount;
+    }
+
     /** Generates part {@code part}, from 0, of {@code partCount} consecutive parts. */
     ColumnSource openPart(List<Column> columns, int part, int partCount);
 

@@ -63,6 +63,12 @@ public final class TpcdsGenerator implements TableGenerator {
     }
 
     @Override
+    public long getMinPartRowCount(int partCount) {
+        // A sale may have no return.
+        return table.isChild() ? 0 : TableGenerator.super.getMinPartRowCount(partCount);
+    }
+
+    @Override
     public long getRowCount() {
         int averageLinesPerOrder = switch (table.isChild() ? table.getParent() : table) {
             case STORE_SALES, WEB_SALES -> 12;

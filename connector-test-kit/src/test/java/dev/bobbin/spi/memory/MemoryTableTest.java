@@ -10,12 +10,10 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ScanRequest;
-import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.scan.Predicates;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class MemoryTableTest {
@@ -34,7 +32,7 @@ class MemoryTableTest {
         Split split = table.listSplits(
                         scanned, TestPredicates.compare(Operators.EQUAL, 0, VarcharType.VARCHAR, Value.of("a")))
                 .getFirst();
-        BatchSource scan = Catalogs.of(Map.of()).openSplit(table.getHandle(), split, ScanRequest.ofColumns(scanned));
+        BatchSource scan = SavedRows.openSplit(split, ScanRequest.ofColumns(scanned));
         assertThat(Scans.readRows(scan)).containsExactly(List.of(Value.of("a")));
     }
 }

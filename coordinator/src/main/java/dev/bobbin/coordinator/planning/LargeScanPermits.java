@@ -1,7 +1,7 @@
 package dev.bobbin.coordinator.planning;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.bobbin.spi.SplitListing;
+import dev.bobbin.spi.split.SplitListing;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

@@ -16,7 +16,7 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
-import dev.bobbin.spi.memory.MemoryTable;
+import dev.bobbin.spi.memory.SavedRows;
 import dev.bobbin.spi.scan.Predicates;
 import java.util.List;
 import java.util.Locale;
@@ -131,7 +131,7 @@ public final class RuntimeTables implements Catalog {
 
     @Override
     public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
-        return MemoryTable.openSplit(split, request);
+        return SavedRows.openSplit(split, request);
     }
 
     private List<QueryStatus> listQueries(Session session, Expression filter) {

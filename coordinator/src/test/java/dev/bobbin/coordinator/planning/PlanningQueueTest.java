@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.ThreadControl;
-import dev.bobbin.spi.SplitListing;
+import dev.bobbin.spi.split.SplitListing;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

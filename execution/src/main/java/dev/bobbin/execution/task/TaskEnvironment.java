@@ -47,4 +47,9 @@ public interface TaskEnvironment {
 
     /** Waits for {@code future} without holding the CPU, and throws if the attempt is cancelled meanwhile. */
     <T> T await(CompletableFuture<T> future);
+
+    /** Like {@link #await}, for the storage of a table instead of the spool. */
+    default <T> T awaitStorage(CompletableFuture<T> future) {
+        return await(future);
+    }
 }

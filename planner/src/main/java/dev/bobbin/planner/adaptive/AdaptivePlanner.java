@@ -13,7 +13,6 @@ import dev.bobbin.plan.stage.StageOutput;
 import dev.bobbin.planner.adaptive.RemainingPlan.ScanRange;
 import dev.bobbin.planner.cost.Costs;
 import dev.bobbin.planner.statement.PlannedStatement;
-import dev.bobbin.planner.syntax.QueryLimits;
 import dev.bobbin.spi.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Cuts a plan into stages, one step at a time, so that each choice is made with the exact sizes of the stages before it.
@@ -33,9 +31,6 @@ public final class AdaptivePlanner {
     /** Without a join, only a table of this size is sampled for the sizes of its values. */
     private static final double MIN_SAMPLED_ROW_COUNT = 1e8;
 
-    /** The heap of a split besides its payload, with its entries in the lists and sets that assign it to a task. */
-    private static final long SPLIT_OVERHEAD_BYTES = 160;
-
     public record Start(QueryInputs inputs, RemainingPlan remainingPlan) {}
 
     private AdaptivePlanner() {}
@@ -46,7 +41,7 @@ public final class AdaptivePlanner {
         Map<TableScan, Integer> inputIds = new HashMap<>();
         List<List<Split>> splitLists = new ArrayList<>();
         List<ScanRange> scans = new ArrayList<>();
-        AtomicLong splitBytes = new AtomicLong();
+        SplitCollector collector = new SplitCollector(query.plan().root());
         boolean hasJoin = PlanTrees.streamNodes(query.plan().root()).anyMatch(Join.class::isInstance);
         boolean exchangesRows = hasJoin
                 || PlanTrees.streamNodes(query.plan().root())
@@ -62,19 +57,11 @@ public final class AdaptivePlanner {
             return scan.withInputId(inputIds.computeIfAbsent(scan, _ -> {
                 Table table = Objects.requireNonNull(query.tables().get(scan.table()));
                 scans.add(new ScanRange(
-                        splitLists.size(),
-                        0,
-                        scan.estimatedRowCount() < MAX_FILTER_SELECTIVITY * table.getRowCount()
-                                && !PlanTrees.removesOnlyNulls(scan.filter()),
-                        estimateRowSize(scan, table, hasJoin)));
+                        splitLists.size(), 0, isFiltered(scan, table), estimateRowSize(scan, table, hasJoin)));
                 if (exchangesRows) {
                     ValueCodes.addValues(scan, table, codedValues);
                 }
-                splitLists.add(table.listSplits(scan.columns(), scan.filter()));
-                if (splitBytes.addAndGet(estimateHeapBytes(splitLists.getLast())) > QueryLimits.MAX_PLAN_BYTES) {
-                    throw QueryLimits.createSizeError(
-                            "For this coordinator's heap, the splits of the query's scans", QueryLimits.MAX_PLAN_BYTES);
-                }
+                splitLists.add(collector.collectSplits(scan, table));
                 return splitLists.size() - 1;
             }));
         });
@@ -83,10 +70,10 @@ public final class AdaptivePlanner {
                 new RemainingPlan(root, scans, List.of(), List.of(), 0));
     }
 
-    private static long estimateHeapBytes(List<Split> splits) {
-        return splits.stream()
-                .mapToLong(split -> SPLIT_OVERHEAD_BYTES + split.payload().length)
-                .sum();
+    private static boolean isFiltered(TableScan scan, Table table) {
+        return !scan.table().pushdowns().isEmpty()
+                || (scan.estimatedRowCount() < MAX_FILTER_SELECTIVITY * table.getRowCount()
+                        && !PlanTrees.removesOnlyNulls(scan.filter()));
     }
 
     private static RowSize estimateRowSize(TableScan scan, Table table, boolean hasJoin) {

@@ -18,6 +18,7 @@ import dev.bobbin.plan.node.Limit;
 import dev.bobbin.plan.node.Materialize;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
+import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.node.RangeSummaries;
 import dev.bobbin.plan.node.RangeWindow;
 import dev.bobbin.plan.node.RankFilter;
@@ -40,6 +41,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Writes a physical plan as an indented tree. A table column has its own name, and a computed one is numbered. */
@@ -160,10 +162,13 @@ public final class PlanPrinter {
                 scan.columns().stream().map(Column::name).map(this::createName).toList();
         List<String> outputs = Columns.selectByIndex(names, scan.outputColumns());
         return new Description(
-                "Scan %s %s%s%s"
+                "Scan %s %s%s%s%s"
                         .formatted(
                                 scan.table(),
                                 outputs,
+                                scan.table().pushdowns().stream()
+                                        .map(PlanPrinter::printPushdown)
+                                        .collect(Collectors.joining()),
                                 printFilter(scan.filter(), names),
                                 printEstimate(scan.estimatedRowCount())),
                 outputs);
@@ -245,6 +250,17 @@ public final class PlanPrinter {
     private String createName(String prefix) {
         int count = nameCounts.merge(prefix, 1, Integer::sum);
         return count == 1 ? prefix : prefix + "#" + count;
+    }
+
+    private static String printPushdown(Pushdown pushdown) {
+        return switch (pushdown) {
+            case Pushdown.Selection selection ->
+                " pushed"
+                        + printFilter(
+                                selection.predicate(),
+                                selection.columns().stream().map(Column::name).toList());
+            case Pushdown.RowLimit limit -> " pushed limit " + limit.rowCount();
+        };
     }
 
     private static String printFilter(Expression filter, List<String> names) {

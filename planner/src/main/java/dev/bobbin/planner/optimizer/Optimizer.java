@@ -20,6 +20,7 @@ import dev.bobbin.planner.physical.PhysicalTranslator;
 import dev.bobbin.planner.physical.PlanChecker;
 import dev.bobbin.planner.rewrite.ColumnPruner;
 import dev.bobbin.planner.rewrite.ComputePushdown;
+import dev.bobbin.planner.rewrite.ConnectorPushdown;
 import dev.bobbin.planner.rewrite.DistinctAggregationRewriter;
 import dev.bobbin.planner.rewrite.EagerAggregation;
 import dev.bobbin.planner.rewrite.LimitPushdown;
@@ -84,10 +85,12 @@ public final class Optimizer {
         return List.of(
                 new Pass("Outer join simplification", OuterJoinSimplifier::simplify),
                 new Pass("Predicate push-down", new PredicatePushdown(allocator, simplifier, true)::rewrite),
+                new Pass("Connector filter push-down", ConnectorPushdown::pushFilters),
                 pruning,
                 new Pass("Window ordering", WindowReorderer::rewrite),
                 new Pass("Row count folding", RowCountFolding::rewrite),
                 new Pass("Limit push-down", LimitPushdown::rewrite),
+                new Pass("Connector limit push-down", ConnectorPushdown::pushLimits),
                 new Pass("Join ordering", node -> new JoinReorderer(estimator).reorder(node, outputIds)),
                 new Pass("Distinct aggregation", new DistinctAggregationRewriter(allocator, estimator)::rewrite),
                 new Pass("Self-join rewrite", node -> SelfJoinRewriter.rewrite(node, estimator)),

@@ -28,7 +28,7 @@ public final class MemoryCatalog extends FixedCatalog {
 
     @Override
     public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
-        return MemoryTable.openSplit(split, request);
+        return SavedRows.openSplit(split, request);
     }
 
     @Override

@@ -1,48 +1,29 @@
 package dev.bobbin.spi.memory;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.bobbin.core.serialization.RecordCodec;
-import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchBuilder;
-import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.node.TableHandle;
-import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.CountedTable;
-import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
-import dev.bobbin.spi.scan.ColumnSource;
-import dev.bobbin.spi.scan.FilteringScan;
-import dev.bobbin.spi.scan.RowObjectSource;
+import dev.bobbin.spi.split.SplitSource;
 import dev.bobbin.spi.statistics.ColumnSample;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
-/**
- * A table whose rows come from a supplier on the coordinator. Its splits embed the rows, so any node can read them and
- * every attempt of a task sees the same ones.
- */
+/** A table whose rows come from a supplier on the coordinator, and reach the workers as {@link SavedRows}. */
 public final class MemoryTable extends CountedTable implements Table {
-    private static final byte[] HANDLE_PAYLOAD = "memory".getBytes(UTF_8);
-    private static final int ROWS_PER_SPLIT = 4096;
-    /** A split ends with the first row that takes its text past this size. */
-    private static final long TARGET_SPLIT_BYTES = 1 << 20;
 
     private static final int MAX_SAMPLE_ROW_COUNT = 4096;
     private static final long VOLATILE_ROW_COUNT_ESTIMATE = 1000;
-
-    /** The rows of one split, with only the columns that the scan needs. */
-    record SplitRows(List<Column> columns, List<List<Value>> rows) {}
 
     private final TableHandle handle;
 
@@ -50,21 +31,19 @@ public final class MemoryTable extends CountedTable implements Table {
 
     private final List<List<Value>> sampleRows;
 
-    /** Creates a volatile table. Only {@link #listSplits} calls the supplier; statistics are fixed guesses. */
+    /** Creates a volatile table. Only {@link #openSplitSource} calls the supplier; statistics are fixed guesses. */
     public MemoryTable(String catalog, String schema, String table, List<Column> columns, RowSupplier supplier) {
-        this(catalog, schema, table, columns, supplier, VOLATILE_ROW_COUNT_ESTIMATE, List.of());
+        this(SavedRows.createHandle(catalog, schema, table), columns, supplier, VOLATILE_ROW_COUNT_ESTIMATE, List.of());
     }
 
     private MemoryTable(
-            String catalog,
-            String schema,
-            String table,
+            TableHandle handle,
             List<Column> columns,
             RowSupplier supplier,
             long rowCount,
             List<List<Value>> sampleRows) {
         super(columns, rowCount);
-        this.handle = new TableHandle(catalog, schema, table, HANDLE_PAYLOAD);
+        this.handle = handle;
 
         this.supplier = supplier;
 
@@ -78,24 +57,8 @@ public final class MemoryTable extends CountedTable implements Table {
         List<List<Value>> sampleRows = IntStream.range(0, sampleCount)
                 .mapToObj(index -> rows.get((int) ((long) index * rows.size() / sampleCount)))
                 .toList();
-        return new MemoryTable(catalog, schema, table, columns, _ -> rows, rows.size(), sampleRows);
-    }
-
-    public static boolean isMemoryTable(TableHandle table) {
-        return Arrays.equals(table.payload(), HANDLE_PAYLOAD);
-    }
-
-    public static BatchSource openSplit(Split split, ScanRequest request) {
-        SplitRows content = RecordCodec.decode(split.payload(), SplitRows.class);
-        ColumnSource source = new RowObjectSource<>(
-                content.rows().iterator(),
-                request.columns(),
-                column -> {
-                    int index = content.columns().indexOf(column);
-                    return (row, builder) -> builder.appendValue(row.get(index));
-                },
-                () -> {});
-        return new FilteringScan(source, request);
+        return new MemoryTable(
+                SavedRows.createHandle(catalog, schema, table), columns, _ -> rows, rows.size(), sampleRows);
     }
 
     @Override
@@ -122,33 +85,23 @@ public final class MemoryTable extends CountedTable implements Table {
     }
 
     @Override
-    public List<Split> listSplits(List<Column> scannedColumns, Expression filter) {
-        Expression tableFilter = Expressions.mapColumns(filter, index -> columns.indexOf(scannedColumns.get(index)));
-        List<List<Value>> rows = projectRows(supplier.getRows(tableFilter), columns, scannedColumns);
-        return partitionRows(rows).stream()
-                .map(splitRows -> {
-                    ThreadControl.yieldIfNeeded();
-                    byte[] payload = RecordCodec.encode(new SplitRows(scannedColumns, splitRows));
-                    return new Split(payload.length, splitRows.size(), payload);
-                })
+    public Optional<Table> applyLimit(Pushdown.RowLimit limit) {
+        RowSupplier firstRows = _ -> supplier.getRows(Expression.TRUE).stream()
+                .limit(limit.rowCount())
                 .toList();
+        return Optional.of(new MemoryTable(
+                handle.withPushdown(limit),
+                columns,
+                firstRows,
+                Math.min(rowCount, limit.rowCount()),
+                sampleRows.stream().limit(limit.rowCount()).toList()));
     }
 
-    private static List<List<List<Value>>> partitionRows(List<List<Value>> rows) {
-        List<List<List<Value>>> parts = new ArrayList<>();
-        int start = 0;
-        long textBytes = 0;
-        for (int end = 1; end <= rows.size(); end++) {
-            for (Value value : rows.get(end - 1)) {
-                textBytes += value instanceof Value.BytesValue(byte[] bytes) ? bytes.length : 0;
-            }
-            if (end == rows.size() || end - start == ROWS_PER_SPLIT || textBytes >= TARGET_SPLIT_BYTES) {
-                parts.add(rows.subList(start, end));
-                start = end;
-                textBytes = 0;
-            }
-        }
-        return parts;
+    @Override
+    public SplitSource openSplitSource(List<Column> scannedColumns, Expression filter) {
+        Expression tableFilter = Expressions.mapColumns(filter, index -> columns.indexOf(scannedColumns.get(index)));
+        List<List<Value>> rows = projectRows(supplier.getRows(tableFilter), columns, scannedColumns);
+        return SavedRows.saveRows(scannedColumns, rows.stream());
     }
 
     private static List<List<Value>> projectRows(List<List<Value>> rows, List<Column> source, List<Column> target) {

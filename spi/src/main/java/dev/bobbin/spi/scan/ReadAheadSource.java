@@ -23,24 +23,39 @@ public final class ReadAheadSource implements BatchSource {
 
     private final List<Split> splits;
     private final Function<Split, BatchSource> opener;
+    private final BackgroundIo.@Nullable Waiter waiter;
     private final Deque<CompletableFuture<BatchSource>> earlySources = new ArrayDeque<>();
     private BatchSource current = new EmptySource();
     private int nextIndex;
 
     public ReadAheadSource(List<Split> splits, Function<Split, BatchSource> opener) {
+        this(splits, opener, null);
+    }
+
+    /** @param waiter if set, the first split is opened in the background too, and every wait of the reader goes through it */
+    public ReadAheadSource(
+            List<Split> splits, Function<Split, BatchSource> opener, BackgroundIo.@Nullable Waiter waiter) {
         this.splits = splits;
         this.opener = opener;
+        this.waiter = waiter;
+        if (waiter != null) {
+            openFurtherSplits();
+        }
     }
 
     @Override
     public @Nullable Batch next() {
+        return waiter == null ? readBatch() : BackgroundIo.<@Nullable Batch>callWithWaiter(waiter, this::readBatch);
+    }
+
+    private @Nullable Batch readBatch() {
         Batch batch = current.next();
         while (batch == null && nextIndex < splits.size()) {
             closeCurrent();
             Split split = splits.get(nextIndex++);
             CompletableFuture<BatchSource> early = earlySources.poll();
             openFurtherSplits();
-            current = early == null ? opener.apply(split) : BackgroundIo.await(early);
+            current = early == null ? opener.apply(split) : BackgroundIo.awaitCancellably(early);
             batch = current.next();
         }
         return batch;

@@ -15,14 +15,17 @@ import dev.bobbin.core.vector.VectorBuilder;
 import dev.bobbin.spi.io.ParallelLoader;
 import dev.bobbin.spi.scan.ColumnSource;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Samples the same rows of a stored table for every column, each column when it is first needed. It is thread-safe. */
 public final class TableSampler {
@@ -43,6 +46,7 @@ public final class TableSampler {
 
     private final List<Part> parts;
     private final long partsRowCount;
+    private final Function<Column, ColumnSample> loader;
     private final Map<Column, ColumnSample> samples = new ConcurrentHashMap<>();
 
     /** @param getPart called for a few evenly spaced indexes below {@code partCount} */
@@ -52,12 +56,36 @@ public final class TableSampler {
                 IntStream.range(0, count).boxed().toList(),
                 index -> getPart.apply((int) ((2L * index + 1) * partCount / (2L * count))));
         partsRowCount = parts.stream().mapToLong(Part::rowCount).sum();
+        loader = this::readSample;
+    }
+
+    private TableSampler(TableSampler original, Function<Column, ColumnSample> loader) {
+        parts = original.parts;
+        partsRowCount = original.partsRowCount;
+        this.loader = loader;
+    }
+
+    /** Returns a sampler that reads no column for which {@code isBorrowed} is true, and takes its values from {@code superset}. A small table is read anyway. */
+    public TableSampler borrowSamples(TableSampler superset, Predicate<Column> isBorrowed) {
+        if (partsRowCount < MIN_KEY_SAMPLE_ROW_COUNT) {
+            return this;
+        }
+        return new TableSampler(this, column -> {
+            if (!isBorrowed.test(column)) {
+                return readSample(column);
+            }
+            ColumnSample sample = superset.getSample(column);
+            // A sample of keys cannot be extrapolated to fewer rows than it has.
+            return sample.keys() == null || sample.keys().rowCount() <= partsRowCount
+                    ? sample
+                    : new ColumnSample(sample.type(), sample.values(), sample.blockSizes(), sample.sizeBytes(), null);
+        });
     }
 
     public ColumnSample getSample(Column column) {
         ColumnSample sample = samples.get(column);
         if (sample == null) {
-            sample = readSample(column);
+            sample = loader.apply(column);
             samples.put(column, sample);
         }
         return sample;
@@ -67,7 +95,10 @@ public final class TableSampler {
         Vector[] vectors =
                 columns.stream().map(column -> getSample(column).values()).toArray(Vector[]::new);
         int rowCount = (int) Math.min(partsRowCount, BLOCK_COUNT * BLOCK_ROW_COUNT);
-        return new Batch(vectors.length == 0 ? rowCount : vectors[0].size(), vectors);
+        // A borrowed sample may differ in size.
+        int size = Stream.of(vectors).mapToInt(Vector::size).min().orElse(rowCount);
+        Arrays.setAll(vectors, index -> vectors[index].size() == size ? vectors[index] : vectors[index].slice(0, size));
+        return new Batch(size, vectors);
     }
 
     private ColumnSample readSample(Column column) {

@@ -8,7 +8,9 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.io.BackgroundIo;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -43,6 +45,22 @@ class ReadAheadSourceTest {
             assertThat(source.next()).isNotNull();
         }
         assertThat(openSources.await(1, TimeUnit.MINUTES)).isTrue();
+    }
+
+    @Test
+    void readerOfRemoteSplitsWaitsOnlyThroughItsWaiter() {
+        CompletableFuture<Boolean> response = new CompletableFuture<Boolean>().orTimeout(1, TimeUnit.MINUTES);
+        BackgroundIo.Waiter waiter = new BackgroundIo.Waiter() {
+            @Override
+            public <T> T await(CompletableFuture<T> result) {
+                response.complete(true);
+                return result.join();
+            }
+        };
+        try (BatchSource source = new ReadAheadSource(
+                SPLITS, _ -> response.thenApply(_ -> createSource(1, () -> {})).join(), waiter)) {
+            assertThat(source.next().rowCount()).isEqualTo(1);
+        }
     }
 
     private static BatchSource createSource(int rowCount, Runnable closeAction) {

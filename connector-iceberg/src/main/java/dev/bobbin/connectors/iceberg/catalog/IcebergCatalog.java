@@ -24,10 +24,12 @@ import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.RoutingStorage;
 import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.Table;
@@ -41,6 +43,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.view.ViewMetadata;
@@ -215,8 +218,12 @@ public class IcebergCatalog implements Catalog {
     }
 
     @Override
-    public boolean opensSplitsEarly(TableHandle table) {
-        return true;
+    public ReadLatency getReadLatency(TableHandle table) {
+        return Optional.ofNullable(RecordCodec.decode(table.payload(), SnapshotDescriptor.class)
+                        .snapshotJson())
+                .map(json -> SnapshotParser.fromJson(json).manifestListLocation())
+                .map(RoutingStorage::getReadLatency)
+                .orElse(ReadLatency.DISK);
     }
 
     /** SQL cannot open a temporary name, since the access rules of the real name do not match it. */

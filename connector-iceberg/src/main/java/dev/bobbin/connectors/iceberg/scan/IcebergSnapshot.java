@@ -22,11 +22,13 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.HiddenColumns;
-import dev.bobbin.spi.SplitListing;
 import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.scan.ColumnRange;
 import dev.bobbin.spi.scan.PartitionPruner;
+import dev.bobbin.spi.split.ListedSplit;
+import dev.bobbin.spi.split.SplitListing;
+import dev.bobbin.spi.split.SplitSource;
 import dev.bobbin.spi.statistics.ColumnRangeSummary;
 import dev.bobbin.spi.statistics.ColumnSample;
 import dev.bobbin.spi.statistics.TableSampler;
@@ -41,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,6 +76,11 @@ public final class IcebergSnapshot implements TableContents {
     private record FileSplits(long rowCount, List<IcebergSplit> splits, List<FileBucket> buckets) {
         FileEntry getFile() {
             return splits.getFirst().file();
+        }
+
+        /** A manifest counts the rows of whole files, deleted ones included. */
+        long getMinRowCount(IcebergSplit split) {
+            return split.end() == splits.getLast().end() && List.of().equals(split.deletes()) ? rowCount : 0;
         }
     }
 
@@ -202,7 +210,7 @@ public final class IcebergSnapshot implements TableContents {
     }
 
     @Override
-    public List<Split> listSplits(Session session, List<Column> scannedColumns, Expression filter) {
+    public SplitSource openSplitSource(Session session, List<Column> scannedColumns, Expression filter) {
         PartitionPruner pruner = new PartitionPruner(filter, session);
         List<Integer> fieldIds = scannedColumns.stream()
                 .map(column -> descriptor.getField(column).fieldId())
@@ -210,28 +218,31 @@ public final class IcebergSnapshot implements TableContents {
         var translated = new IcebergFilters(schema.asStruct(), scannedColumns, ZoneId.of(session.timeZone()))
                 .translateFilter(filter);
         double readFraction = estimateReadFraction(fieldIds);
-        List<Split> splits = new ArrayList<>();
+
         // The files of a filtered scan take as much heap as their splits, so they count too.
-        List<FileSplits> files = translated.op() == Operation.TRUE
-                ? summary.get().files()
-                : planFiles(translated, false, batch -> SplitListing.reportSplits(batch.size()));
-        for (FileSplits file : files) {
-            for (IcebergSplit split : file.splits()) {
-                if (pruner.mayMatch(column -> split.findConstant(fieldIds.get(column)))) {
-                    long sizeBytes = split.end() - split.start();
-                    long rowCount = Math.round(
-                            (double) file.rowCount() * sizeBytes / split.file().sizeBytes());
-                    SplitListing.reportSplits(1);
-                    splits.add(new Split(
-                            sizeBytes,
-                            Math.round(sizeBytes * readFraction),
-                            rowCount,
-                            RecordCodec.encode(split),
-                            FileBucket.findScannedBucket(file.buckets(), fieldIds)));
-                }
-            }
-        }
-        return splits;
+        CompletableFuture<List<FileSplits>> plannedFiles = translated.op() == Operation.TRUE
+                ? CompletableFuture.completedFuture(summary.get().files())
+                : SplitListing.loadInBackground(
+                        () -> planFiles(translated, false, batch -> SplitListing.reportSplits(batch.size())));
+        return SplitSource.afterLoad(
+                plannedFiles,
+                files -> files.stream().mapMulti((file, splits) -> {
+                    for (IcebergSplit split : file.splits()) {
+                        if (pruner.mayMatch(column -> split.findConstant(fieldIds.get(column)))) {
+                            long sizeBytes = split.end() - split.start();
+                            long rowCount = Math.round((double) file.rowCount()
+                                    * sizeBytes
+                                    / split.file().sizeBytes());
+                            Split encoded = new Split(
+                                    sizeBytes,
+                                    Math.round(sizeBytes * readFraction),
+                                    rowCount,
+                                    RecordCodec.encode(split),
+                                    FileBucket.findScannedBucket(file.buckets(), fieldIds));
+                            splits.accept(new ListedSplit(encoded, file.getMinRowCount(split)));
+                        }
+                    }
+                }));
     }
 
     /** Returns the share of the table's bytes that these top-level fields have, or 1 if that is unknown. */

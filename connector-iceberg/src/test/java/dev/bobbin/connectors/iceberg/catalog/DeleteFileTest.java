@@ -7,7 +7,7 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
-import dev.bobbin.spi.memory.MemoryTable;
+import dev.bobbin.spi.memory.SavedRows;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,7 +70,7 @@ class DeleteFileTest extends SharedTableFixture {
         Value range = new Value.RowValue(List.of(keys.getFirst(), keys.getLast(), Value.of(0), Value.NULL));
         Table partitions = lake.getTable("t$partitions");
         ScanRequest request = ScanRequest.ofColumns(Scans.getColumns(partitions, "data"));
-        assertThat(Scans.readRows(MemoryTable.openSplit(
+        assertThat(Scans.readRows(SavedRows.openSplit(
                         partitions
                                 .listSplits(request.columns(), Expression.TRUE)
                                 .getFirst(),

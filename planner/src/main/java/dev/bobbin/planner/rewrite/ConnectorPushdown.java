@@ -1,0 +1,92 @@
+package dev.bobbin.planner.rewrite;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import dev.bobbin.functions.expression.CallProperties;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.plan.node.Pushdown;
+import dev.bobbin.planner.logical.Columns;
+import dev.bobbin.planner.logical.ComputeNode;
+import dev.bobbin.planner.logical.FilterNode;
+import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.LogicalNodes;
+import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.SortLimitNode;
+import dev.bobbin.spi.Table;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Offers the filters and the limits above scans to their tables. */
+public final class ConnectorPushdown {
+    private ConnectorPushdown() {}
+
+    public static LogicalNode pushFilters(LogicalNode root) {
+        return LogicalNodes.rewriteBottomUp(
+                root,
+                node -> node instanceof FilterNode(ScanNode scan, List<Expression> conjuncts)
+                        ? pushFilter(scan, conjuncts).orElse(node)
+                        : node);
+    }
+
+    /** The offer does not depend on column IDs or on the scan's other columns, so that equal filters give equal handles. */
+    private static Optional<LogicalNode> pushFilter(ScanNode scan, List<Expression> conjuncts) {
+        List<Expression> offered =
+                conjuncts.stream().filter(CallProperties::isDeterministic).toList();
+        List<ColumnReference> references = Columns.retain(scan.outputs(), Columns.getIds(offered));
+        Map<Integer, Integer> indexesById = new HashMap<>();
+        references.forEach(reference -> indexesById.put(reference.index(), indexesById.size()));
+        Pushdown.Selection filter = new Pushdown.Selection(
+                references.stream().map(scan::getColumn).toList(),
+                Expressions.mapColumns(
+                        Expressions.combineConjuncts(offered), id -> requireNonNull(indexesById.get(id))));
+        return scan.table().applyFilter(filter).map(result -> {
+            Set<Expression> applied = Set.copyOf(Expressions.splitConjuncts(Expressions.mapColumns(
+                    result.appliedFilter(), index -> references.get(index).index())));
+            return FilterNode.create(
+                    replaceTable(scan, result.table()),
+                    conjuncts.stream()
+                            .filter(conjunct -> !applied.contains(conjunct))
+                            .toList());
+        });
+    }
+
+    /** The limit stays in the plan, for its offset and for tables that apply it to each split. */
+    public static LogicalNode pushLimits(LogicalNode root) {
+        return LogicalNodes.rewriteBottomUp(
+                root,
+                node -> node instanceof SortLimitNode limit
+                                && limit.keys().isEmpty()
+                                && limit.count() != SortLimitNode.ALL_ROWS
+                        ? limit.withInput(pushLimit(
+                                limit.input(),
+                                new Pushdown.RowLimit(LongMath.saturatedAdd(limit.offset(), limit.count()))))
+                        : node);
+    }
+
+    private static LogicalNode pushLimit(LogicalNode node, Pushdown.RowLimit limit) {
+        return switch (node) {
+            case ComputeNode compute -> compute.withInput(pushLimit(compute.input(), limit));
+            case ScanNode scan ->
+                scan.table()
+                        .applyLimit(limit)
+                        .map(table -> replaceTable(scan, table))
+                        .orElse(scan);
+            default -> node;
+        };
+    }
+
+    private static ScanNode replaceTable(ScanNode scan, Table table) {
+        checkState(
+                !table.getHandle().equals(scan.table().getHandle()),
+                "The handle of %s omits a pushdown",
+                table.getHandle());
+        return new ScanNode(table, scan.columns(), scan.outputs());
+    }
+}

@@ -1,0 +1,2 @@
+/** The stream in which a table lists its splits. */
+package dev.bobbin.spi.split;
