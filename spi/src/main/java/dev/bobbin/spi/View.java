@@ -1,6 +1,7 @@
 package dev.bobbin.spi;
 
 import dev.bobbin.core.type.Column;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,6 @@ public record View(
                                 column.name(), column.type(), true, columnComments.get(column.name())))
                         .toList(),
                 comment,
-                List.of(),
-                List.of(),
-                null,
-                null);
+                Collections.emptySortedMap());
     }
 }

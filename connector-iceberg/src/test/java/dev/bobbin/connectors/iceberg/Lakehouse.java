@@ -1,8 +1,10 @@
 package dev.bobbin.connectors.iceberg;
 
 import com.google.common.collect.Lists;
+import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
+import dev.bobbin.connectors.iceberg.schema.IcebergProperties;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
@@ -22,6 +24,7 @@ import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.Compaction;
 import dev.bobbin.spi.write.RowChange;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.TableAlteration;
 import dev.bobbin.spi.write.TableWriter;
 import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.spi.write.WritePlan;
@@ -39,8 +42,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs the steps of statements against one node's view of a writable catalog. Tables are in the schema {@code s}. */
-public record Lakehouse(WritableCatalog catalog) {
+public record Lakehouse(WritableIcebergCatalog catalog) {
     public static final CommitFence LEADER = () -> {};
+
+    public Lakehouse(WritableCatalog catalog) {
+        this((WritableIcebergCatalog) catalog);
+    }
 
     private static final AtomicLong LAST_KEY = new AtomicLong();
     private static final Map<String, Set<CommitFence>> PERMITTED_CALLS = new ConcurrentHashMap<>();
@@ -71,12 +78,30 @@ public record Lakehouse(WritableCatalog catalog) {
                 .collect(Collectors.toMap(entry -> "catalog.lake." + entry.getKey(), Map.Entry::getValue)));
     }
 
+    public static TableDefinition defineTable(
+            List<ColumnDefinition> columns,
+            String comment,
+            List<String> partitioning,
+            List<String> sortedBy,
+            Integer formatVersion,
+            String location) {
+        return new TableDefinition(
+                columns, comment, new IcebergProperties(partitioning, sortedBy, formatVersion, location).toValues());
+    }
+
+    /** A null argument keeps its property. */
+    public static TableAlteration setProperties(
+            List<String> partitioning, List<String> sortedBy, Integer formatVersion) {
+        return new TableAlteration.SetProperties(
+                new IcebergProperties(partitioning, sortedBy, formatVersion, null).toValues());
+    }
+
     public static String createKey() {
         return "%032x".formatted(LAST_KEY.incrementAndGet());
     }
 
     public static TableDefinition defineTable(List<Column> columns, String... partitioning) {
-        return new TableDefinition(
+        return defineTable(
                 TableDefinition.ofColumns(columns).columns(), null, List.of(partitioning), List.of(), null, null);
     }
 

@@ -1,5 +1,7 @@
 package dev.bobbin.core.error;
 
+import java.util.List;
+
 /** Shortens text for messages and listings. */
 public final class Texts {
     private Texts() {}
@@ -15,5 +17,12 @@ public final class Texts {
         int end = maxLength - indicator.length();
         boolean splitsPair = end > 0 && Character.isHighSurrogate(text.charAt(end - 1));
         return text.substring(0, splitsPair ? end - 1 : end) + indicator;
+    }
+
+    /** Returns a text such as {@code a, b or c}. */
+    public static String joinAlternatives(List<String> names) {
+        return names.size() < 2
+                ? String.join("", names)
+                : String.join(", ", names.subList(0, names.size() - 1)) + " or " + names.getLast();
     }
 }

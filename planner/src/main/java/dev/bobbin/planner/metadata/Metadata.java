@@ -11,6 +11,7 @@ import dev.bobbin.spi.TableVersion;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.memory.MemoryTable;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.write.Procedure;
 import dev.bobbin.spi.write.WritableCatalog;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,6 +119,12 @@ public final class Metadata {
             throw new BobbinException(StandardErrorCode.NOT_SUPPORTED, "Schema '%s' is read-only".formatted(schema));
         }
         return catalogs.getWritableCatalog(schema.catalog());
+    }
+
+    public List<Procedure> listProcedures(String catalog) {
+        return catalogs.byName().get(catalog) instanceof WritableCatalog writable
+                ? writable.listProcedures()
+                : List.of();
     }
 
     /** Returns all tables and views of the schema, if the user may change each. A refusal does not name a hidden one. */

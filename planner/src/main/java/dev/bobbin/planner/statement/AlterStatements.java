@@ -11,6 +11,7 @@ import dev.bobbin.planner.metadata.RelationKind;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
 import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.write.TableAlteration;
+import dev.bobbin.spi.write.WritableCatalog;
 import io.trino.sql.tree.AddColumn;
 import io.trino.sql.tree.ColumnPosition;
 import io.trino.sql.tree.Comment;
@@ -99,8 +100,13 @@ final class AlterStatements {
         if (node.getType() != SetProperties.Type.TABLE) {
             throw createNotSupportedError(node, "A materialized view");
         }
+        WritableCatalog catalog = targets.resolveRelation(node.getName()).catalog();
         return planAlteration(
-                "SET PROPERTIES", node.getName(), false, TableProperties.createAlteration(node, targets.context()));
+                "SET PROPERTIES",
+                node.getName(),
+                false,
+                new TableAlteration.SetProperties(
+                        TableProperties.evaluateAll(node.getProperties(), catalog, true, targets.context())));
     }
 
     PlannedStatement planComment(Comment node) {

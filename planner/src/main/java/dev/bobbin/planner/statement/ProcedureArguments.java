@@ -1,15 +1,10 @@
 package dev.bobbin.planner.statement;
 
 import static dev.bobbin.core.error.StandardErrorCode.INVALID_ARGUMENTS;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PROCEDURE_ARGUMENT;
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_PROCEDURE_ARGUMENT;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import com.google.common.collect.Iterables;
-import dev.bobbin.core.config.ConfigKey;
-import dev.bobbin.core.config.Configuration;
-import dev.bobbin.core.config.ConfigurationException;
-import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
@@ -48,28 +43,14 @@ final class ProcedureArguments {
         return findValue(parameter, VarcharType.VARCHAR).map(Value::toString);
     }
 
-    Optional<Long> findNumber(String parameter) {
-        return findValue(parameter, SimpleType.BIGINT).map(value -> ((Value.LongValue) value).value());
-    }
-
-    /** Parses the text argument that has the key's name. */
-    <T> T getValue(ConfigKey<T> key) {
-        try {
-            return Configuration.of(findText(key.name())
-                            .map(text -> Map.of(key.name(), text))
-                            .orElse(Map.of()))
-                    .get(key);
-        } catch (ConfigurationException e) {
-            throw createArgumentError(String.valueOf(e.getMessage()));
-        }
-    }
-
-    BobbinException createArgumentError(String message) {
-        return createError(INVALID_PROCEDURE_ARGUMENT, call, "%s", message);
+    String getName(String parameter) {
+        return findText(parameter)
+                .filter(text -> !text.isEmpty())
+                .orElseThrow(() -> createError(INVALID_PROCEDURE_ARGUMENT, call, "%s is required", parameter));
     }
 
     /** Returns nothing for an omitted or null argument. */
-    private Optional<Value> findValue(String parameter, Type type) {
+    Optional<Value> findValue(String parameter, Type type) {
         return Optional.ofNullable(argumentsByName.get(parameter))
                 .map(argument -> {
                     Expression expression =

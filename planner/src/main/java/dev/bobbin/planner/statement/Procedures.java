@@ -1,7 +1,7 @@
 package dev.bobbin.planner.statement;
 
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_PROCEDURE_ARGUMENT;
 import static dev.bobbin.core.error.StandardErrorCode.PROCEDURE_NOT_FOUND;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PROCEDURE_ARGUMENT;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import dev.bobbin.core.id.QueryId;
@@ -19,8 +19,8 @@ final class Procedures {
 
     static PlannedStatement planCall(Call node, AnalysisContext context) {
         TableName name = TableName.resolve(node.getName(), context.getSession(), node);
-        if (name.schema().equals("system") && name.table().equals(TableProcedures.ROLLBACK)) {
-            return TableProcedures.planRollbackCall(name.catalog(), node, context);
+        if (name.schema().equals("system")) {
+            return TableProcedures.planCall(name, node, context);
         }
         if (!name.equals(KILL_QUERY)) {
             throw createError(PROCEDURE_NOT_FOUND, node, "Procedure not registered: %s", name);

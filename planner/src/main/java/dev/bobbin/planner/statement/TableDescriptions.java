@@ -78,26 +78,22 @@ final class TableDescriptions {
                 .map(column -> "   " + formatName(column.name()) + " " + TypeNames.getQuotedName(column.type())
                         + (column.nullable() ? "" : " NOT NULL") + formatComment(" ", column.comment()))
                 .collect(joining(",\n", " (\n", "\n)"));
-        List<String> properties = new ArrayList<>();
-        if (table.formatVersion() != null) {
-            properties.add("format = 'PARQUET'");
-            properties.add("format_version = " + table.formatVersion());
-        }
-        if (table.location() != null) {
-            properties.add("location = " + formatString(table.location()));
-        }
-        addArrayProperty(properties, "partitioning", table.partitioning());
-        addArrayProperty(properties, "sorted_by", table.sortedBy());
+        List<String> properties = table.properties().entrySet().stream()
+                .map(property -> property.getKey() + " = " + formatLiteral(property.getValue()))
+                .toList();
         return "CREATE TABLE " + name + columns + formatComment("\n", table.comment())
                 + (properties.isEmpty() ? "" : "\nWITH (\n   " + String.join(",\n   ", properties) + "\n)");
     }
 
-    private static void addArrayProperty(List<String> properties, String name, List<String> entries) {
-        if (!entries.isEmpty()) {
-            properties.add(entries.stream()
-                    .map(TableDescriptions::formatString)
-                    .collect(joining(",", name + " = ARRAY[", "]")));
-        }
+    private static String formatLiteral(Value value) {
+        return switch (value) {
+            case Value.BytesValue text -> formatString(text.toString());
+            case Value.ArrayValue array ->
+                array.elements().stream().map(TableDescriptions::formatLiteral).collect(joining(",", "ARRAY[", "]"));
+            case Value.LongValue number -> Long.toString(number.value());
+            case Value.BooleanValue flag -> Boolean.toString(flag.value());
+            default -> throw new IllegalArgumentException("Unsupported value of a table property: " + value);
+        };
     }
 
     private static String formatComment(String separator, @Nullable String comment) {

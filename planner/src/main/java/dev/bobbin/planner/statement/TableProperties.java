@@ -3,14 +3,13 @@ package dev.bobbin.planner.statement;
 import static dev.bobbin.core.error.StandardErrorCode.INVALID_TABLE_PROPERTY;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
+import static dev.bobbin.planner.syntax.SemanticErrors.locateErrors;
 
-import com.google.common.primitives.Ints;
+import com.google.common.collect.Maps;
 import dev.bobbin.core.error.ErrorCode;
-import dev.bobbin.core.type.ArrayType;
-import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
-import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
@@ -18,75 +17,43 @@ import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
-import dev.bobbin.spi.ColumnDefinition;
-import dev.bobbin.spi.TableDefinition;
-import dev.bobbin.spi.write.TableAlteration;
+import dev.bobbin.spi.write.TableProperty;
+import dev.bobbin.spi.write.WritableCatalog;
 import io.trino.sql.tree.Property;
-import io.trino.sql.tree.SetProperties;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Evaluates the properties of CREATE TABLE and ALTER TABLE. */
 final class TableProperties {
-    private @Nullable List<String> partitioning;
-    private @Nullable List<String> sortedBy;
-    private @Nullable Integer formatVersion;
-    private @Nullable String location;
+    private TableProperties() {}
 
-    static TableDefinition createDefinition(
-            List<ColumnDefinition> columns,
-            Optional<String> comment,
-            List<Property> properties,
-            AnalysisContext context) {
-        TableProperties values = new TableProperties(properties, context);
-        return new TableDefinition(
-                columns,
-                comment.orElse(null),
-                Objects.requireNonNullElse(values.partitioning, List.of()),
-                Objects.requireNonNullElse(values.sortedBy, List.of()),
-                values.formatVersion,
-                values.location);
-    }
-
-    static TableAlteration createAlteration(SetProperties node, AnalysisContext context) {
-        TableProperties values = new TableProperties(node.getProperties(), context);
-        if (values.location != null) {
-            throw createNotSupportedError(node, "Changing a table's location");
-        }
-        return new TableAlteration.SetProperties(values.partitioning, values.sortedBy, values.formatVersion);
-    }
-
-    private TableProperties(List<Property> properties, AnalysisContext context) {
-        Set<String> names = new HashSet<>();
+    /** @param isAlteration whether the table exists already */
+    static SortedMap<String, Value> evaluateAll(
+            List<Property> properties, WritableCatalog catalog, boolean isAlteration, AnalysisContext context) {
+        Map<String, TableProperty> declarations = Maps.uniqueIndex(catalog.listTableProperties(), TableProperty::name);
+        SortedMap<String, Value> values = new TreeMap<>();
         for (Property property : properties) {
             String name = NameAnalyzer.getLowerCaseName(property.getName());
-            if (!names.add(name)) {
+            if (values.containsKey(name)) {
                 throw createError(SemanticErrorCode.DUPLICATE_PROPERTY, property, "Duplicate property: %s", name);
             }
-            switch (name) {
-                case "partitioning" -> partitioning = getEntries(property, context);
-                case "sorted_by" -> sortedBy = getEntries(property, context);
-                case "format_version" ->
-                    formatVersion = evaluate(property, SimpleType.BIGINT, context)
-                            .map(value -> Ints.saturatedCast(((Value.LongValue) value).value()))
-                            .orElse(null);
-                case "format" -> checkFormat(property, context);
-                case "location" ->
-                    location = evaluate(property, VarcharType.VARCHAR, context)
-                            .map(Value::toString)
-                            .orElse(null);
-                default ->
-                    throw createError(
-                            INVALID_TABLE_PROPERTY,
-                            property,
-                            "Table property '%s' does not exist; expected format, format_version, location, partitioning or sorted_by",
-                            name);
+            TableProperty declaration = declarations.get(name);
+            if (declaration == null) {
+                throw createError(
+                        INVALID_TABLE_PROPERTY,
+                        property,
+                        "Table property '%s' does not exist; expected %s",
+                        name,
+                        Texts.joinAlternatives(List.copyOf(declarations.keySet())));
+            }
+            values.put(name, property.isSetToDefault() ? Value.NULL : evaluate(property, declaration, context));
+            if (isAlteration && !declaration.isAlterable() && !property.isSetToDefault()) {
+                throw createNotSupportedError(property, "Changing a table's " + name);
             }
         }
+        return values;
     }
 
     /** Refuses the properties of an object that has none. */
@@ -102,33 +69,8 @@ final class TableProperties {
         }
     }
 
-    private static List<String> getEntries(Property property, AnalysisContext context) {
-        List<Value> entries = evaluate(property, new ArrayType(VarcharType.VARCHAR), context)
-                .map(value -> ((Value.ArrayValue) value).elements())
-                .orElse(List.of());
-        if (entries.stream().anyMatch(Value::isNull)) {
-            throw createError(
-                    INVALID_TABLE_PROPERTY,
-                    property,
-                    "Table property '%s' contains a null",
-                    property.getName().getValue());
-        }
-        return entries.stream().map(Value::toString).toList();
-    }
-
-    private static void checkFormat(Property property, AnalysisContext context) {
-        Optional<String> format =
-                evaluate(property, VarcharType.VARCHAR, context).map(Value::toString);
-        if (format.isPresent() && !format.get().equalsIgnoreCase("PARQUET")) {
-            throw createNotSupportedError(property, "The file format '%s'".formatted(format.get()));
-        }
-    }
-
-    /** Returns nothing for DEFAULT. */
-    private static Optional<Value> evaluate(Property property, Type type, AnalysisContext context) {
-        if (property.isSetToDefault()) {
-            return Optional.empty();
-        }
+    private static Value evaluate(Property property, TableProperty declaration, AnalysisContext context) {
+        Type type = declaration.type();
         Expression expression =
                 ExpressionAnalyzer.analyzeConstant(property.getNonDefaultValue(), context, "A table property");
         Value value = TypeCoercion.canCoerce(expression.type(), type)
@@ -142,6 +84,16 @@ final class TableProperties {
                     property.getName().getValue(),
                     type);
         }
-        return Optional.of(value);
+        if (value instanceof Value.ArrayValue array && array.elements().stream().anyMatch(Value::isNull)) {
+            throw createError(
+                    INVALID_TABLE_PROPERTY,
+                    property,
+                    "Table property '%s' contains a null",
+                    property.getName().getValue());
+        }
+        return locateErrors(property, () -> {
+            declaration.validator().accept(value);
+            return value;
+        });
     }
 }

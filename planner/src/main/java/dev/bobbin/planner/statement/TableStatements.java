@@ -46,8 +46,10 @@ final class TableStatements {
                 .flatMap(element -> analyzeElement(element, context).stream())
                 .toList();
         NewColumns.checkColumns(columns.stream().map(ColumnDefinition::toColumn).toList(), node);
-        TableDefinition definition =
-                TableProperties.createDefinition(columns, node.getComment(), node.getProperties(), context);
+        TableDefinition definition = new TableDefinition(
+                columns,
+                node.getComment().orElse(null),
+                TableProperties.evaluateAll(node.getProperties(), target.catalog(), false, context));
         return new PlannedStatement.Change(
                 new PlannedChange(beginCreate(target, definition, mode, targets).handle(), CREATE_TABLE, false));
     }
@@ -61,8 +63,10 @@ final class TableStatements {
         }
         Relation rows = QueryAnalyzer.analyzeQuery(node.getQuery(), context);
         List<Column> columns = NewColumns.nameColumns(rows, node.getColumnAliases(), node);
-        TableDefinition definition = TableProperties.createDefinition(
-                TableDefinition.ofColumns(columns).columns(), node.getComment(), node.getProperties(), context);
+        TableDefinition definition = new TableDefinition(
+                TableDefinition.ofColumns(columns).columns(),
+                node.getComment().orElse(null),
+                TableProperties.evaluateAll(node.getProperties(), target.catalog(), false, context));
         WritePlan write = beginCreate(target, definition, mode, targets);
         WritePlanner planner = WritePlanner.of(write, CREATE_TABLE, true, context);
         return node.isWithData() ? planner.planAppend(rows) : new PlannedStatement.Change(planner.change());

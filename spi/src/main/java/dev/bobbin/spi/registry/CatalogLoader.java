@@ -4,6 +4,7 @@ import com.google.common.collect.MoreCollectors;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
+import dev.bobbin.core.error.Texts;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.io.MountChecks;
 import java.util.Comparator;
@@ -78,10 +79,9 @@ public final class CatalogLoader {
     }
 
     private static String describeTypes() {
-        return CONNECTORS.stream()
+        return Texts.joinAlternatives(CONNECTORS.stream()
                 .flatMap(connector -> connector.getCatalogTypes().stream())
-                .collect(Collectors.joining(", "))
-                .replaceFirst(", ([^,]+)$", " or $1");
+                .toList());
     }
 
     public static SortedSet<String> findCatalogNames(Configuration configuration) {

@@ -2,8 +2,10 @@ package dev.bobbin.spi.write;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.ColumnDefinition;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** A change of a table's definition. A {@code path} is a column's name, followed by those of nested fields. */
@@ -29,9 +31,6 @@ public sealed interface TableAlteration {
     /** @param column null for the comment of the table itself */
     record SetComment(@Nullable String column, @Nullable String comment) implements TableAlteration {}
 
-    /** A null component keeps its value. */
-    record SetProperties(
-            @Nullable List<String> partitioning,
-            @Nullable List<String> sortedBy,
-            @Nullable Integer formatVersion) implements TableAlteration {}
+    /** An omitted property keeps its value, and one that is set to DEFAULT has {@link Value#NULL}. */
+    record SetProperties(SortedMap<String, Value> properties) implements TableAlteration {}
 }

@@ -6,7 +6,6 @@ import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.View;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -59,18 +58,10 @@ public interface WritableCatalog extends Catalog {
 
     ChangeHandle beginAlterTable(String key, String schema, String table, TableAlteration alteration);
 
-    /**
-     * Begins to rewrite the files that may have a row for {@code filter}, and that have deleted rows or are smaller than
-     * {@code thresholdBytes}.
-     */
-    Compaction beginOptimize(String key, Table table, Expression filter, long thresholdBytes);
+    /** Returns the properties that a {@link TableDefinition} may have. */
+    List<TableProperty> listTableProperties();
 
-    ChangeHandle beginExpireSnapshots(
-            String key, String schema, String table, long cutoffEpochMillis, int retainedCount);
-
-    ChangeHandle beginRemoveOrphanFiles(String key, String schema, String table, Duration minimumAge);
-
-    ChangeHandle beginRollback(String key, String schema, String table, long snapshotId);
+    List<Procedure> listProcedures();
 
     ChangeHandle beginRenameView(String key, String schema, String name, String newSchema, String newName);
 

@@ -35,6 +35,7 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
+import dev.bobbin.connectors.iceberg.schema.IcebergProperties;
 import dev.bobbin.connectors.iceberg.schema.IcebergViews;
 import dev.bobbin.connectors.iceberg.schema.PartitionFields;
 import dev.bobbin.connectors.iceberg.schema.SortFields;
@@ -60,9 +61,11 @@ import dev.bobbin.spi.write.ClientKey;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.Compaction;
+import dev.bobbin.spi.write.Procedure;
 import dev.bobbin.spi.write.RowChange;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
+import dev.bobbin.spi.write.TableProperty;
 import dev.bobbin.spi.write.TableWriter;
 import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.spi.write.WritePlan;
@@ -159,7 +162,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
 
     private String chooseLocation(
             String key, QualifiedName name, TableDefinition definition, @Nullable TableMetadata existing) {
-        String requested = definition.location();
+        String requested = IcebergProperties.of(definition).location();
         if (existing != null) {
             if (requested != null
                     && !IcebergLocations.normalize(requested).equals(IcebergLocations.normalize(existing.location()))) {
@@ -248,6 +251,19 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     }
 
     @Override
+    public List<TableProperty> listTableProperties() {
+        return IcebergProperties.DECLARATIONS;
+    }
+
+    @Override
+    public List<Procedure> listProcedures() {
+        return new IcebergProcedures(this).listAll();
+    }
+
+    /**
+     * Begins to rewrite the files that may have a row for {@code filter}, and that have deleted rows or are smaller than
+     * {@code thresholdBytes}.
+     */
     public Compaction beginOptimize(String key, Table table, Expression filter, long thresholdBytes) {
         IcebergSnapshot snapshot = getSnapshot(table);
         StoredTable stored = (StoredTable) table;
@@ -265,7 +281,6 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 new StoredTable(stored.handle(), snapshot.retainFiles(plan.locations()), stored.session()));
     }
 
-    @Override
     public ChangeHandle beginExpireSnapshots(
             String key, String schema, String table, long cutoffEpochMillis, int retainedCount) {
         return beginTableChange(key, schema, table, (identity, base) -> {
@@ -274,7 +289,6 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         });
     }
 
-    @Override
     public ChangeHandle beginRemoveOrphanFiles(String key, String schema, String table, Duration minimumAge) {
         return beginTableChange(key, schema, table, (identity, base) -> {
             checkMaintainable(key, identity.name(), base);
@@ -282,7 +296,6 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         });
     }
 
-    @Override
     public ChangeHandle beginRollback(String key, String schema, String table, long snapshotId) {
         return beginTableChange(key, schema, table, (identity, _) -> new RollBackTable(identity, snapshotId));
     }

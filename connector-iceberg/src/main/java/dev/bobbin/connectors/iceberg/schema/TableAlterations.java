@@ -66,7 +66,7 @@ public final class TableAlterations {
             case TableAlteration.DropNotNull(String column) ->
                 update.makeColumnOptional(getName(getField(List.of(column))));
             case TableAlteration.SetComment set -> setComment(set.column(), set.comment(), builder);
-            case TableAlteration.SetProperties set -> setProperties(set, builder);
+            case TableAlteration.SetProperties set -> setProperties(IcebergProperties.parse(set.properties()), builder);
         }
         Schema schema = update.apply();
         return (schema.sameSchema(table.schema())
@@ -164,7 +164,7 @@ public final class TableAlterations {
         }
     }
 
-    private void setProperties(TableAlteration.SetProperties set, TableMetadata.Builder builder) {
+    private void setProperties(IcebergProperties set, TableMetadata.Builder builder) {
         builder.upgradeFormatVersion(TableDefinitions.getFormatVersion(set.formatVersion(), table));
         if (set.partitioning() != null) {
             // A replacement assigns the IDs of partition fields as the table's history requires.

@@ -45,13 +45,15 @@ public final class TableDefinitions {
     private TableDefinitions() {}
 
     public static TableDefinition describeTable(TableMetadata table) {
-        return new TableDefinition(
-                describeColumns(table.schema()),
-                table.properties().get(COMMENT_PROPERTY),
-                PartitionFields.formatSpec(table.spec()),
-                SortFields.formatOrder(table),
+        List<String> partitioning = PartitionFields.formatSpec(table.spec());
+        List<String> sortedBy = SortFields.formatOrder(table);
+        IcebergProperties properties = new IcebergProperties(
+                partitioning.isEmpty() ? null : partitioning,
+                sortedBy.isEmpty() ? null : sortedBy,
                 table.formatVersion(),
                 table.location());
+        return new TableDefinition(
+                describeColumns(table.schema()), table.properties().get(COMMENT_PROPERTY), properties.toValues());
     }
 
     public static List<ColumnDefinition> describeColumns(Schema schema) {
@@ -66,9 +68,10 @@ public final class TableDefinitions {
     /** Returns the metadata of the table without rows. It replaces {@code base} if there is one, and keeps its history. */
     public static TableMetadata createMetadata(
             TableDefinition definition, @Nullable TableMetadata base, String location, boolean ownsLocation) {
-        int formatVersion = getFormatVersion(definition.formatVersion(), base);
+        int formatVersion = getFormatVersion(IcebergProperties.of(definition).formatVersion(), base);
         Schema schema = createSchema(definition, base);
-        SortOrder order = SortFields.parseOrder(schema, definition.sortedBy());
+        SortOrder order =
+                SortFields.parseOrder(schema, IcebergProperties.of(definition).listSortFields());
         Map<String, String> properties =
                 new TreeMap<>(Map.of(TableProperties.FORMAT_VERSION, String.valueOf(formatVersion)));
         if (definition.comment() != null) {
@@ -81,7 +84,8 @@ public final class TableDefinitions {
             properties.put(OWNED_LOCATION_PROPERTY, location);
         }
         if (base == null) {
-            PartitionSpec spec = PartitionFields.parseSpec(schema, definition.partitioning(), List.of());
+            PartitionSpec spec = PartitionFields.parseSpec(
+                    schema, IcebergProperties.of(definition).listPartitionFields(), List.of());
             // A REST catalog learns the definition when the table is staged, so only later changes are sent.
             return TableMetadata.buildFrom(TableMetadata.newTableMetadata(schema, spec, order, location, properties))
                     .discardChanges()
@@ -92,8 +96,8 @@ public final class TableDefinitions {
                     PartitionFieldNames.renameCollidingFields(
                             base, assignIds(schema, dropRetypedColumns(base, schema))),
                     schema);
-            PartitionSpec spec =
-                    PartitionFields.parseSpec(assignIds(schema, kept), definition.partitioning(), kept.specs());
+            PartitionSpec spec = PartitionFields.parseSpec(
+                    assignIds(schema, kept), IcebergProperties.of(definition).listPartitionFields(), kept.specs());
             TableMetadata replacement = TableMetadata.buildFrom(
                             kept.buildReplacement(schema, spec, order, location, properties))
                     .removeProperties(definition.comment() == null ? Set.of(COMMENT_PROPERTY) : Set.of())
@@ -144,7 +148,8 @@ public final class TableDefinitions {
     }
 
     public static Schema createSchema(TableDefinition definition, @Nullable TableMetadata base) {
-        return new SchemaConverter(getFormatVersion(definition.formatVersion(), base) >= 3)
+        return new SchemaConverter(
+                        getFormatVersion(IcebergProperties.of(definition).formatVersion(), base) >= 3)
                 .toSchema(definition.columns());
     }
 

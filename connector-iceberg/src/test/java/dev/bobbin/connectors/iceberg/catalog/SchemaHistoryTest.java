@@ -127,7 +127,7 @@ class SchemaHistoryTest extends SharedTableFixture {
         assertThat(Scans.readRows(catalog, getTable(), "name", "other")).isEqualTo(expected);
 
         for (int version : List.of(formatVersion, 2)) {
-            alter(new TableAlteration.SetProperties(null, null, version));
+            alter(Lakehouse.setProperties(null, null, version));
             table.rewriteManifests().clusterBy(_ -> 0).commit();
             table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
             assertThat(Scans.readRows(catalog, getTable(), "name", "other")).isEqualTo(expected);
@@ -687,7 +687,7 @@ class SchemaHistoryTest extends SharedTableFixture {
     void givesEachPartitionFieldOfTheHistoryItsOwnName() {
         addColumn("name_trunc");
         for (String field : List.of("bucket(id, 4)", "bucket(id, 8)", "bucket(id, 4)", "truncate(name, 2)")) {
-            alter(new TableAlteration.SetProperties(List.of(field), null, null));
+            alter(Lakehouse.setProperties(List.of(field), null, null));
         }
         Lakehouse lake = getLakehouse();
         lake.execute(lake.prepareCreate(

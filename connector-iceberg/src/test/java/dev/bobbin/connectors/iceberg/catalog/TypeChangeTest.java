@@ -12,7 +12,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.ScanRequest;
-import dev.bobbin.spi.memory.MemoryTable;
+import dev.bobbin.spi.memory.SavedRows;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
 import java.io.IOException;
@@ -172,7 +172,7 @@ class TypeChangeTest extends SharedTableFixture {
     private List<Value> readRowValue(String tableName, String column) {
         var described = Scans.getTable(catalog, "s", tableName);
         var columns = Scans.getColumns(described, column);
-        var rows = Scans.readRows(MemoryTable.openSplit(
+        var rows = Scans.readRows(SavedRows.openSplit(
                 described.listSplits(columns, Expression.TRUE).getFirst(), ScanRequest.ofColumns(columns)));
         return ((Value.RowValue) rows.getFirst().getFirst()).fields();
     }

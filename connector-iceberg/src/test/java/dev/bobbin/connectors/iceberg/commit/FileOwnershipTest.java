@@ -36,7 +36,6 @@ import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.ConnectorErrorCode;
-import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
@@ -557,7 +556,7 @@ class FileOwnershipTest extends CatalogFixture {
     private void createTwoFiles(int formatVersion) {
         first.execute(first.prepareCreate(
                 "u",
-                new TableDefinition(DEFINITION.columns(), null, List.of("region"), List.of(), formatVersion, null),
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of("region"), List.of(), formatVersion, null),
                 SaveMode.FAIL,
                 createRows(0, 6)));
     }

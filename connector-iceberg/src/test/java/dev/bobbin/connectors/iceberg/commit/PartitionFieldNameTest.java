@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.schema.IcebergProperties;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.ColumnDefinition;
-import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
 import dev.bobbin.testkit.TestPredicates;
@@ -34,8 +34,13 @@ class PartitionFieldNameTest extends CatalogFixture {
     void addsAndRenamesColumnsToTheNamesOfPartitionFields(int formatVersion) {
         first.execute(first.prepareCreate(
                 "u",
-                new TableDefinition(
-                        DEFINITION.columns(), null, DEFINITION.partitioning(), List.of(), formatVersion, null),
+                Lakehouse.defineTable(
+                        DEFINITION.columns(),
+                        null,
+                        IcebergProperties.of(DEFINITION).partitioning(),
+                        List.of(),
+                        formatVersion,
+                        null),
                 SaveMode.FAIL,
                 createRows(0, 4)));
         String firstLocation = getMetadata("u").metadataFileLocation();

@@ -253,7 +253,7 @@ class RestOutcomeTest extends CatalogFixture {
     @ValueSource(ints = {1, 2, 3})
     void expiryKeepsReferencesThatAreCreatedOrMovedDuringItsRequest(int formatVersion) {
         TableDefinition definition =
-                new TableDefinition(DEFINITION.columns(), null, List.of(), List.of(), formatVersion, null);
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of(), formatVersion, null);
         first.execute(first.prepareDrop("t"));
         first.execute(first.prepareCreate("t", definition, SaveMode.FAIL, createRows(0, 1)));
         long firstId = getSnapshotId();

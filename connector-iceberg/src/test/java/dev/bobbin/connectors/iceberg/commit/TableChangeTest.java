@@ -9,6 +9,7 @@ import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
+import dev.bobbin.connectors.iceberg.schema.IcebergProperties;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
@@ -190,12 +191,10 @@ class TableChangeTest extends CatalogFixture {
         assertThat(first.commit(rename, pauseOnce(() -> second.execute(rename))))
                 .isEqualTo(new CommitResult.Committed(0));
         first.execute(Write.of(catalog.beginAlterTable(
-                createKey(),
-                "s",
-                "t",
-                new TableAlteration.SetProperties(List.of("bucket(key, 2)"), List.of("key DESC"), 3))));
+                createKey(), "s", "t", Lakehouse.setProperties(List.of("bucket(key, 2)"), List.of("key DESC"), 3))));
         assertThat(catalog.findTableDefinition(Scans.SESSION, "s", "t").orElseThrow())
-                .extracting(TableDefinition::partitioning, TableDefinition::sortedBy)
+                .extracting(IcebergProperties::of)
+                .extracting(IcebergProperties::partitioning, IcebergProperties::sortedBy)
                 .containsExactly(List.of("bucket(key, 2)"), List.of("key DESC NULLS LAST"));
         first.execute(Write.of(catalog.beginCreateView(
                 createKey(), "s", "v", new View("TABLE t", COLUMNS, null, null, null, null, Map.of()), SaveMode.FAIL)));
@@ -296,7 +295,7 @@ class TableChangeTest extends CatalogFixture {
             assertRejected(
                     () -> first.prepareCreate(
                             "other",
-                            new TableDefinition(
+                            Lakehouse.defineTable(
                                     definition.columns(), null, List.of(), List.of(), null, occupied.toString()),
                             SaveMode.FAIL,
                             List.of()),
@@ -307,7 +306,7 @@ class TableChangeTest extends CatalogFixture {
         first.execute(first.prepareCreate("u", definition, SaveMode.FAIL, createRows(0, 2)));
         second.catalog().cleanUp(drop.handle(), List.of(), true);
 
-        assertThat(definition.sortedBy()).containsExactly("id ASC NULLS FIRST");
+        assertThat(IcebergProperties.of(definition).sortedBy()).containsExactly("id ASC NULLS FIRST");
         assertThat(first.catalog().findTableDefinition(Scans.SESSION, "s", "u")).contains(definition);
         assertRows("u", 0, 2);
     }
@@ -337,13 +336,13 @@ class TableChangeTest extends CatalogFixture {
     private Path createUnpartitioned(int formatVersion) {
         first.execute(first.prepareCreate(
                 "u",
-                new TableDefinition(DEFINITION.columns(), null, List.of(), List.of("id"), formatVersion, null),
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of("id"), formatVersion, null),
                 SaveMode.FAIL,
                 createRows(0, 6)));
         first.execute(first.prepareInsert("u", createRows(6, 8)));
-        return Path.of(first.catalog()
-                .findTableDefinition(Scans.SESSION, "s", "u")
-                .orElseThrow()
+        return Path.of(IcebergProperties.of(first.catalog()
+                        .findTableDefinition(Scans.SESSION, "s", "u")
+                        .orElseThrow())
                 .location());
     }
 

@@ -10,6 +10,7 @@ import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.change.CreateTable;
 import dev.bobbin.connectors.iceberg.commit.ChangePayload;
+import dev.bobbin.connectors.iceberg.schema.IcebergProperties;
 import dev.bobbin.connectors.iceberg.schema.SchemaConverter;
 import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
 import dev.bobbin.core.serialization.RecordCodec;
@@ -249,9 +250,9 @@ class IcebergWriterTest {
                             .toList());
             lake.execute(write);
             assertThat(lake.readRows("t")).containsExactlyInAnyOrderElementsOf(rows);
-            assertThat(lake.catalog()
-                            .findTableDefinition(Scans.SESSION, "s", "t")
-                            .orElseThrow()
+            assertThat(IcebergProperties.of(lake.catalog()
+                                    .findTableDefinition(Scans.SESSION, "s", "t")
+                                    .orElseThrow())
                             .partitioning())
                     .containsExactly(pattern.formatted("c0"));
             lake.execute(lake.prepareDrop("t"));
@@ -320,7 +321,7 @@ class IcebergWriterTest {
 
     @Test
     void refusesNullInARequiredColumn() {
-        TableDefinition definition = new TableDefinition(
+        TableDefinition definition = Lakehouse.defineTable(
                 List.of(new ColumnDefinition("id", SimpleType.BIGINT, false, null)),
                 null,
                 List.of(),
@@ -340,7 +341,7 @@ class IcebergWriterTest {
                         Lakehouse.createKey(),
                         "s",
                         "t",
-                        new TableDefinition(columns, null, List.of(partitioning), List.of(), 3, null),
+                        Lakehouse.defineTable(columns, null, List.of(partitioning), List.of(), 3, null),
                         SaveMode.FAIL,
                         List.of());
     }

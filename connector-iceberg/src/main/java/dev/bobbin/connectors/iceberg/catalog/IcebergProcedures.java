@@ -1,0 +1,59 @@
+package dev.bobbin.connectors.iceberg.catalog;
+
+import com.google.common.primitives.Ints;
+import dev.bobbin.core.config.ConfigKey;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.write.Compaction;
+import dev.bobbin.spi.write.Procedure;
+import dev.bobbin.spi.write.ProcedureCall;
+import java.time.Duration;
+import java.util.List;
+
+/** The procedures of an Iceberg catalog, with Trino's names and parameters. */
+record IcebergProcedures(WritableIcebergCatalog catalog) {
+    private static final String ROLLBACK = "rollback_to_snapshot";
+    private static final String SNAPSHOT_ID = "snapshot_id";
+    private static final String RETAIN_LAST = "retain_last";
+    private static final ConfigKey<Long> FILE_SIZE_THRESHOLD =
+            ConfigKey.ofSize("file_size_threshold", "100MB", "Size below which files are merged.");
+    private static final ConfigKey<Duration> RETENTION_THRESHOLD =
+            ConfigKey.ofDuration("retention_threshold", "7d", "Age below which snapshots and files are kept.");
+
+    List<Procedure> listAll() {
+        return List.of(
+                new Procedure.TableRewrite("optimize", List.of(FILE_SIZE_THRESHOLD.name()), this::beginOptimize),
+                new Procedure.TableMaintenance(
+                        "expire_snapshots", List.of(RETENTION_THRESHOLD.name(), RETAIN_LAST), this::beginExpiry),
+                new Procedure.TableMaintenance(
+                        "remove_orphan_files", List.of(RETENTION_THRESHOLD.name()), this::beginOrphanRemoval),
+                new Procedure.TableMaintenance(ROLLBACK, List.of(SNAPSHOT_ID), this::beginRollback),
+                new Procedure.SystemCall(ROLLBACK, List.of("schema", "table", SNAPSHOT_ID), true, this::beginRollback));
+    }
+
+    private Compaction beginOptimize(ProcedureCall call, Table table, Expression filter) {
+        return catalog.beginOptimize(call.key(), table, filter, call.getValue(FILE_SIZE_THRESHOLD));
+    }
+
+    private ChangeHandle beginExpiry(ProcedureCall call) {
+        long cutoffEpochMillis = call.session().startEpochMillis()
+                - call.getValue(RETENTION_THRESHOLD).toMillis();
+        int retainedCount = Ints.saturatedCast(call.findNumber(RETAIN_LAST).orElse(1L));
+        if (retainedCount < 1) {
+            throw ProcedureCall.createArgumentError(RETAIN_LAST + " must be at least 1");
+        }
+        return catalog.beginExpireSnapshots(call.key(), call.schema(), call.table(), cutoffEpochMillis, retainedCount);
+    }
+
+    private ChangeHandle beginOrphanRemoval(ProcedureCall call) {
+        return catalog.beginRemoveOrphanFiles(
+                call.key(), call.schema(), call.table(), call.getValue(RETENTION_THRESHOLD));
+    }
+
+    private ChangeHandle beginRollback(ProcedureCall call) {
+        long snapshotId = call.findNumber(SNAPSHOT_ID)
+                .orElseThrow(() -> ProcedureCall.createArgumentError(SNAPSHOT_ID + " is required"));
+        return catalog.beginRollback(call.key(), call.schema(), call.table(), snapshotId);
+    }
+}
