@@ -4,11 +4,10 @@ import com.google.common.io.Closer;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.gateway.api.AdminApi;
 import dev.bobbin.gateway.api.ApiRoutes;
-import dev.bobbin.gateway.api.CommitLeaseRenewer;
-import dev.bobbin.gateway.api.PendingCancellations;
-import dev.bobbin.gateway.api.PendingStarts;
+import dev.bobbin.gateway.api.CancellationSender;
 import dev.bobbin.gateway.api.ProcedureCalls;
 import dev.bobbin.gateway.api.QueryApi;
+import dev.bobbin.gateway.api.QueryCanceler;
 import dev.bobbin.gateway.api.StatementProxy;
 import dev.bobbin.gateway.api.WebUi;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
@@ -20,6 +19,7 @@ import dev.bobbin.gateway.history.ReportCollector;
 import dev.bobbin.gateway.history.ReportStore;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueStore;
+import dev.bobbin.gateway.queue.TombstoneWriter;
 import dev.bobbin.gateway.routing.Dispatcher;
 import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.routing.SettingsStore;
@@ -92,13 +92,13 @@ public final class GatewayNode implements AutoCloseable {
         components.register(new GatewayMetrics(registry, clusters, settings, queue, historyBuffer)::close);
 
         Routes routes = new Routes();
-        QueryApi queryApi = new QueryApi(clusters, history, queue);
-        ProcedureCalls procedures = new ProcedureCalls(authenticator, dispatcher, queryApi, clusters);
-        PendingCancellations cancellations = new PendingCancellations(database, settings, configuration);
+        CancellationSender cancellations = new CancellationSender(database, settings, configuration);
         components.register(cancellations::close);
-        components.register(new CommitLeaseRenewer(clusters, cancellations)::close);
-        PendingStarts starts = new PendingStarts(database, settings, cancellations, dispatcher);
-        components.register(starts::close);
+        TombstoneWriter tombstones = new TombstoneWriter(clusters, configuration);
+        components.register(tombstones::close);
+        QueryCanceler canceler = new QueryCanceler(settings, queue, tombstones, cancellations);
+        QueryApi queryApi = new QueryApi(clusters, history, queue, canceler);
+        ProcedureCalls procedures = new ProcedureCalls(authenticator, dispatcher, queryApi, canceler, clusters);
         new StatementProxy(
                         configuration,
                         authenticator,
@@ -108,7 +108,7 @@ public final class GatewayNode implements AutoCloseable {
                         history,
                         procedures,
                         cancellations,
-                        starts,
+                        canceler,
                         registry)
                 .addTo(routes);
         ApiRoutes apiRoutes = new ApiRoutes(routes, authenticator);

@@ -81,7 +81,7 @@ class GatewayMemoryTest {
 
     private static WeakReference<String> enqueueLargeStatement(QueryQueue queue) {
         ClientStatement statement = createStatement("SELECT 1 -- " + "x".repeat(100_000), "loader");
-        var _ = queue.enqueue(statement, "No cluster has a leader");
+        var _ = queue.enqueue(statement, "", "No cluster has a leader");
         return new WeakReference<>(statement.sql());
     }
 

@@ -3,7 +3,6 @@ package dev.bobbin.coordinator.api;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.http.protocol.CommitLeaseToken;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +23,8 @@ public interface QueryService {
      *
      * @param session has the values of {@code now()} and the random seed, which the caller chooses
      * @param gatewayWaitMillis the time that the statement has waited in a gateway, or null if none submitted it
-     * @param cancellationKeys the query is canceled when {@link #addTombstones} logs one of them
+     * @param cancellationKeys the query is canceled when {@link #addTombstones} logs one of them. If a query
+     *     has these keys already, that query is returned.
      */
     CompletableFuture<QueryStatus> register(
             String sql, Session session, @Nullable Long gatewayWaitMillis, List<String> cancellationKeys);
@@ -73,9 +73,6 @@ public interface QueryService {
      */
     CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure);
 
-    /** Renews the lease without which no query of a gateway gets a permit to commit, and returns the next token. */
-    CompletableFuture<CommitLeaseToken> renewCommitLease(CommitLeaseToken token);
-
     /** Returns every query that has not expired, in the order of registration. */
     CompletableFuture<List<QueryStatus>> listQueries();
 
@@ -95,9 +92,6 @@ public interface QueryService {
     /** Logs whether the gateways drain this cluster, so that it can refuse the statements of a gateway whose settings are stale. */
     CompletableFuture<Void> setClusterDraining(boolean draining);
 
-    /** Logs the keys of statements that have left the gateways' queue or were canceled in it, in case their store does not show that. */
-    CompletableFuture<Void> addTombstones(List<String> keys);
-
-    /** Returns the first of {@code keys} that {@link #addTombstones} has logged. */
-    CompletableFuture<Optional<String>> findTombstone(List<String> keys);
+    /** Logs the cancellation of the statements that have one of {@code keys}, now or later. Returns those that are registered. */
+    CompletableFuture<List<QueryId>> addTombstones(List<String> keys);
 }

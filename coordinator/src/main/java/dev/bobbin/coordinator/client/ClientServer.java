@@ -10,7 +10,6 @@ import dev.bobbin.http.InternalToken;
 import dev.bobbin.http.MonitoringRoutes;
 import dev.bobbin.http.Routes;
 import dev.bobbin.http.TlsContexts;
-import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ServerInfo;
 import dev.bobbin.http.protocol.StatementResponse;
@@ -52,9 +51,8 @@ public final class ClientServer implements AutoCloseable {
         routes.add("GET", queryPath, guard.apply(status::getQuery));
         routes.add("DELETE", queryPath, guard.apply(status::killQuery));
         routes.add("POST", queryPath + "/cancel", guard.apply(status::cancelQuery));
-        routes.add("POST", queryPath + "/start", guard.apply(status::startQuery));
         routes.add("POST", queryPath + "/heartbeat", guard.apply(status::recordHeartbeat));
-        routes.add("PUT", CommitLeaseToken.PATH, guard.apply(status::renewCommitLease));
+        routes.add("POST", CoordinatorPaths.CLIENT_HEARTBEAT, guard.apply(_ -> status.recordAllHeartbeats()));
         routes.add("PUT", drainPath, guard.apply(call -> status.setDraining(call, true)));
         routes.add("DELETE", drainPath, guard.apply(call -> status.setDraining(call, false)));
         routes.add("PUT", CoordinatorPaths.CLUSTER_DRAIN, guard.apply(_ -> status.setClusterDraining(true)));

@@ -18,7 +18,6 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
@@ -80,13 +79,6 @@ final class StatementEndpoints {
         if (call.findHeader(ProtocolHeaders.UNLESS_DRAINING).isPresent()
                 && ServiceCalls.await(service.isClusterDraining())) {
             return HttpReply.ofText(HttpStatus.CONFLICT_409, "The cluster is draining");
-        }
-        List<String> tombstoneKeys = call.getHeaders().getCSV(ProtocolHeaders.UNLESS_TOMBSTONE, false);
-        if (!tombstoneKeys.isEmpty()) {
-            Optional<String> tombstone = ServiceCalls.await(service.findTombstone(tombstoneKeys));
-            if (tombstone.isPresent()) {
-                return HttpReply.ofText(HttpStatus.GONE_410, tombstone.get());
-            }
         }
         try {
             Session session =
@@ -153,20 +145,15 @@ final class StatementEndpoints {
                 : startAndAnswerPoll(call, status);
     }
 
-    /** Such a poll neither starts a registration nor keeps it. A detached one may still be started for an earlier poll. */
+    /** Such a poll neither starts a registration nor keeps it. */
     private HttpReply answerExpiredPoll(HttpCall call, QueryStatus status) throws InterruptedException {
-        if (!QuerySummary.UNPOLLED_REASON.equals(status.waitReason())) {
-            HttpReply reply = startAndAnswerPoll(call, status);
-            StatementEffect effect =
-                    ServiceCalls.await(service.getStatus(status.queryId())).effect();
-            return reply.withHeader(ProtocolHeaders.EFFECT, effect.name());
-        }
-        if (!SessionProperties.getValue(status.session(), SessionProperties.DETACHED)) {
+        if (QuerySummary.UNPOLLED_REASON.equals(status.waitReason())) {
             return createPollReply(call, status).withHeader(ProtocolHeaders.EFFECT, StatementEffect.NONE.name());
         }
-        // Clients do not pause between polls.
-        Thread.sleep(MAX_POLL_WAIT);
-        return createPollReply(call, status).withHeader(ProtocolHeaders.EFFECT, StatementEffect.UNKNOWN.name());
+        HttpReply reply = startAndAnswerPoll(call, status);
+        StatementEffect effect =
+                ServiceCalls.await(service.getStatus(status.queryId())).effect();
+        return reply.withHeader(ProtocolHeaders.EFFECT, effect.name());
     }
 
     private HttpReply startAndAnswerPoll(HttpCall call, QueryStatus initialStatus) throws InterruptedException {
@@ -189,11 +176,10 @@ final class StatementEndpoints {
         return reply;
     }
 
-    /** Only its submitter starts an ordinary query, because a gateway may have told it that the query has failed. */
+    /** Only its submitter starts a query: a gateway may have told it that the query has failed, or a restored store may have repeated it. */
     private static boolean mustAwaitSubmitter(HttpCall call, QueryStatus status) {
         return getReaderId(call) != Delivery.SUBMITTER_READER_ID
-                && QuerySummary.UNPOLLED_REASON.equals(status.waitReason())
-                && !SessionProperties.getValue(status.session(), SessionProperties.DETACHED);
+                && QuerySummary.UNPOLLED_REASON.equals(status.waitReason());
     }
 
     HttpReply recordHeartbeat(HttpCall call) throws InterruptedException {
@@ -373,7 +359,8 @@ final class StatementEndpoints {
     private static String getPageUri(HttpCall call, QueryStatus status, long readerId, long token) {
         boolean isSubmitterCapability = isParametric(call, status) == DatetimeCapability.isParametric(status.session());
         return getBaseUri(call) + StatementResponse.STATEMENT_PATH + "/executing/" + status.queryId() + "/"
-                + computeSlug(status, readerId, token) + "/" + token
+                + computeSlug(status, readerId, token)
+                + call.findHeader(ProtocolHeaders.SLUG_SUFFIX).orElse("") + "/" + token
                 + (isSubmitterCapability ? "" : DatetimeCapability.copyQueryString(call));
     }
 

@@ -17,15 +17,14 @@ import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.Json;
-import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QueryListing;
 import dev.bobbin.http.protocol.QuerySummary;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -135,17 +134,6 @@ final class StatusEndpoints {
                         HttpStatus.CONFLICT_409, "Query " + queryId + " has finished or is committing its change");
     }
 
-    /** Starts a detached query in place of its client's first poll. For any other query, only the client timeout restarts. */
-    HttpReply startQuery(HttpCall call) throws InterruptedException {
-        QueryStatus status = ServiceCalls.getAuthorizedStatus(service, call);
-        if (SessionProperties.getValue(status.session(), SessionProperties.DETACHED)) {
-            ServiceCalls.await(service.start(status.queryId(), Duration.ZERO));
-        } else {
-            ServiceCalls.await(service.touch(status.queryId()));
-        }
-        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
-    }
-
     /** Counts a client request that a gateway has answered itself. */
     HttpReply recordHeartbeat(HttpCall call) throws InterruptedException {
         ServiceCalls.await(
@@ -153,9 +141,18 @@ final class StatusEndpoints {
         return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 
-    HttpReply renewCommitLease(HttpCall call) throws InterruptedException {
-        CommitLeaseToken token = Json.MAPPER.readValue(call.readBody(), CommitLeaseToken.class);
-        return HttpReply.ofJson(ServiceCalls.await(service.renewCommitLease(token)));
+    /** Follows an outage in which a gateway may have answered any client's request itself. A detached query needs no requests. */
+    HttpReply recordAllHeartbeats() throws InterruptedException {
+        List<CompletableFuture<Void>> heartbeats = ServiceCalls.await(service.listQueries()).stream()
+                .filter(status -> status.failure() == null && (status.result() == null || status.resultUnread()))
+                .filter(status -> QuerySummary.UNPOLLED_REASON.equals(status.waitReason())
+                        || !SessionProperties.getValue(status.session(), SessionProperties.DETACHED))
+                .map(status -> service.touch(status.queryId()))
+                .toList();
+        for (CompletableFuture<Void> heartbeat : heartbeats) {
+            ServiceCalls.await(heartbeat);
+        }
+        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 
     private static String getUser(HttpCall call) {
@@ -193,8 +190,8 @@ final class StatusEndpoints {
     }
 
     HttpReply addTombstones(HttpCall call) throws InterruptedException {
-        ServiceCalls.await(service.addTombstones(List.of(Json.MAPPER.readValue(call.readBody(), String[].class))));
-        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+        List<String> keys = List.of(Json.MAPPER.readValue(call.readBody(), String[].class));
+        return HttpReply.ofJson(ServiceCalls.await(service.addTombstones(keys)));
     }
 
     private QuerySummary summarizeQuery(QueryStatus status) {

@@ -19,7 +19,6 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.result.PageCompression;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.spool.client.SpoolClient;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -77,11 +76,6 @@ final class SchedulerQueryService implements QueryService {
     public CompletableFuture<QueryStatus> register(
             String sql, Session session, @Nullable Long gatewayWaitMillis, List<String> cancellationKeys) {
         return callLeader(requests -> requests.register(sql, session, gatewayWaitMillis, cancellationKeys));
-    }
-
-    @Override
-    public CompletableFuture<CommitLeaseToken> renewCommitLease(CommitLeaseToken token) {
-        return callLeader(requests -> CompletableFuture.completedFuture(requests.renewCommitLease(token)));
     }
 
     @Override
@@ -172,13 +166,8 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public CompletableFuture<Void> addTombstones(List<String> keys) {
+    public CompletableFuture<List<QueryId>> addTombstones(List<String> keys) {
         return callLeader(requests -> requests.addTombstones(keys));
-    }
-
-    @Override
-    public CompletableFuture<Optional<String>> findTombstone(List<String> keys) {
-        return callLeader(requests -> CompletableFuture.completedFuture(requests.findTombstone(keys)));
     }
 
     private CompletableFuture<Optional<byte[]>> readSpooledPage(

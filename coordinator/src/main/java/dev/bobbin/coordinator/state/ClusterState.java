@@ -225,7 +225,7 @@ public final class ClusterState {
         return clusterDraining;
     }
 
-    public boolean hasTombstone(String key) {
+    boolean hasTombstone(String key) {
         return tombstones.contains(key);
     }
 
@@ -306,14 +306,19 @@ public final class ClusterState {
             case DrainChanged drain when drain.draining() -> drainingNodeIds.add(drain.nodeId());
             case DrainChanged drain -> drainingNodeIds.remove(drain.nodeId());
             case ClusterDrainChanged(boolean draining) -> clusterDraining = draining;
-            case TombstonesAdded(List<String> keys) -> addTombstones(keys);
-            case QueryRegistered registered ->
-                effects.queries()
-                        .add(queries.computeIfAbsent(
-                                registered.queryId(),
-                                _ -> new Query(
-                                        registered,
-                                        epochMillis - Objects.requireNonNullElse(registered.gatewayWaitMillis(), 0L))));
+            case TombstonesAdded(List<String> keys) -> {
+                addTombstones(keys);
+                queries.values().forEach(query -> cancelIfTombstoned(query, epochMillis, effects));
+            }
+            case QueryRegistered registered -> {
+                Query query = queries.computeIfAbsent(
+                        registered.queryId(),
+                        _ -> new Query(
+                                registered,
+                                epochMillis - Objects.requireNonNullElse(registered.gatewayWaitMillis(), 0L)));
+                effects.queries().add(query);
+                cancelIfTombstoned(query, epochMillis, effects);
+            }
             case QueryStarted(QueryId queryId) -> findQuery(queryId).ifPresent(query -> query.start(epochMillis));
             case ClientIdle idle ->
                 findQuery(idle.queryId()).ifPresent(query -> query.setClientIdleMillis(idle.idleMillis()));
@@ -406,6 +411,12 @@ public final class ClusterState {
             queries.values()
                     .forEach(query ->
                             applyForQuery(query.getId(), transitions, () -> transitions.updateEndpoints(query)));
+        }
+    }
+
+    private void cancelIfTombstoned(Query query, long epochMillis, EntryEffects effects) {
+        if (query.getRegistration().cancellationKeys().stream().anyMatch(this::hasTombstone)) {
+            query.fail(Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled"), epochMillis, effects);
         }
     }
 

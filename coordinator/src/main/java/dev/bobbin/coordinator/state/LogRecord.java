@@ -65,7 +65,7 @@ public sealed interface LogRecord {
     /** A copy of the gateways' drain of the whole cluster, for a gateway that cannot read it from their store. */
     record ClusterDrainChanged(boolean draining) implements LogRecord {}
 
-    /** Adds keys by which the gateways mark statements of their queue that must not be registered any more. */
+    /** Cancels each query that is registered, now or later, with one of these {@link QueryRegistered#cancellationKeys}. */
     record TombstonesAdded(List<String> keys) implements LogRecord {}
 
     /** The leader is about to resume these queries, which it had deferred. See {@link Resumption}. */
@@ -81,7 +81,7 @@ public sealed interface LogRecord {
     record TrialPassed(List<QueryId> queryIds) implements LogRecord {}
 
     /**
-     * @param gatewayWaitMillis counts toward the query's age; null if no gateway submitted it, so that it needs no commit lease
+     * @param gatewayWaitMillis counts toward the query's age; null if no gateway submitted it
      * @param cancellationKeys the tombstones that cancel the query; empty unless it has waited in the gateways' queue
      */
     record QueryRegistered(

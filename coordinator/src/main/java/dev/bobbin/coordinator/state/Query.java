@@ -161,7 +161,7 @@ public final class Query {
                 isPrepare ? registration.session() : registration.session().withoutPreparedStatements(),
                 registration.resourceGroup(),
                 registration.gatewayWaitMillis(),
-                List.of());
+                registration.cancellationKeys());
     }
 
     void dropText() {

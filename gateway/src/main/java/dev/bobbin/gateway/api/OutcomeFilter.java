@@ -2,11 +2,14 @@ package dev.bobbin.gateway.api;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Ascii;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.StatementEffect;
+import dev.bobbin.http.protocol.StatementResponse;
 import io.trino.grammar.sql.SqlBaseLexer;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -46,8 +49,9 @@ final class OutcomeFilter {
      * Returns a leader's {@code reply} without anything that was read from a table, or empty if the statement has no effect.
      *
      * @param submission whether the reply is that of {@code submit_query}, whose only row is the query's ID
+     * @param unknownOutcome the response to fail if the statement has finished with an unknown effect
      */
-    static Optional<HttpReply> filterReply(HttpReply reply, boolean submission) {
+    static Optional<HttpReply> filterReply(HttpReply reply, boolean submission, StatementResponse unknownOutcome) {
         if (reply.status() != HttpStatus.OK_200) {
             return Optional.of(reply);
         }
@@ -69,6 +73,13 @@ final class OutcomeFilter {
         if (!hasResult || submission || envelope.updateType() != null) {
             return Optional.of(reply);
         }
+        if (StatementEffect.UNKNOWN.name().equals(effect)) {
+            return Optional.of(
+                    unknownOutcome.fail(
+                            Failure.of(
+                                    GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
+                                    "The credentials are no longer valid, so the result is omitted. If the statement is a write, it is committed")));
+        }
         return StatementEffect.CHANGE.name().equals(effect) ? Optional.of(omitPlan(reply)) : Optional.empty();
     }
 
@@ -81,9 +92,15 @@ final class OutcomeFilter {
                 .limit(ANALYZED_WRITE_TOKEN_COUNT)
                 .map(Token::getText)
                 .collect(joining(" "));
-        return !reply.headers().contains(ProtocolHeaders.EFFECT)
-                        && ANALYZED_WRITE.matcher(prefix).lookingAt()
-                ? reply.withHeader(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name())
+        if (reply.headers().contains(ProtocolHeaders.EFFECT)) {
+            return reply;
+        }
+        if (ANALYZED_WRITE.matcher(prefix).lookingAt()) {
+            return reply.withHeader(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name());
+        }
+        // Such a leader does not show the text of a prepared statement.
+        return Ascii.toUpperCase(prefix).startsWith("EXECUTE ")
+                ? reply.withHeader(ProtocolHeaders.EFFECT, StatementEffect.UNKNOWN.name())
                 : reply;
     }
 

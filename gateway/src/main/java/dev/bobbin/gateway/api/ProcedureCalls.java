@@ -13,6 +13,7 @@ import dev.bobbin.gateway.routing.Dispatcher;
 import dev.bobbin.gateway.routing.KillCallValidator;
 import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.security.Authenticator;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.Json;
@@ -27,10 +28,16 @@ public final class ProcedureCalls {
     private final Authenticator authenticator;
     private final Dispatcher dispatcher;
     private final QueryApi queries;
+    private final QueryCanceler canceler;
     private final ClusterRegistry clusters;
 
     public ProcedureCalls(
-            Authenticator authenticator, Dispatcher dispatcher, QueryApi queries, ClusterRegistry clusters) {
+            Authenticator authenticator,
+            Dispatcher dispatcher,
+            QueryApi queries,
+            QueryCanceler canceler,
+            ClusterRegistry clusters) {
+        this.canceler = canceler;
         this.authenticator = authenticator;
         this.dispatcher = dispatcher;
         this.queries = queries;
@@ -50,10 +57,16 @@ public final class ProcedureCalls {
 
     /** Gives a call of {@code kill_query} the present ID of a target that has left the queue, so that it waits for that cluster's leader. */
     ClientStatement resolveKillTarget(ClientStatement statement) {
-        return RuntimeProcedure.KILL_QUERY
-                .findQueryId(statement.sql(), statement.session().preparedStatements())
-                .flatMap(target -> queries.findClusterQueryId(target).map(id -> statement.replaceQueryId(target, id)))
-                .orElse(statement);
+        try {
+            return RuntimeProcedure.KILL_QUERY
+                    .findQueryId(statement.sql(), statement.session().preparedStatements())
+                    .flatMap(target ->
+                            queries.findClusterQueryId(target).map(id -> statement.replaceQueryId(target, id)))
+                    .orElse(statement);
+        } catch (StoreUnavailableException _) {
+            // The gateway then runs the call, and finds the target in the clusters' logs.
+            return statement;
+        }
     }
 
     /**
@@ -72,7 +85,7 @@ public final class ProcedureCalls {
         KillCallValidator.validateCall(statement);
         HttpReply reply;
         try {
-            reply = queries.killQuery(
+            reply = canceler.killQuery(
                     target, authenticator.getPrincipal(statement.session().user()));
         } catch (HttpStatusException e) {
             reply = e.getReply();

@@ -1,8 +1,6 @@
 package dev.bobbin.gateway.api;
 
 import com.google.common.base.Ascii;
-import dev.bobbin.core.error.Failure;
-import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
@@ -11,7 +9,6 @@ import dev.bobbin.gateway.history.HistoryFilter;
 import dev.bobbin.gateway.history.QueryHistory;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueOutcome;
-import dev.bobbin.gateway.queue.QueuedQueryHandle;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.SearchText;
 import dev.bobbin.http.HttpCall;
@@ -31,16 +28,13 @@ public final class QueryApi {
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1000;
 
-    @FunctionalInterface
-    private interface StopRequest {
-        HttpReply sendTo(Cluster cluster, QueryId queryId) throws InterruptedException;
-    }
-
     private final ClusterRegistry clusters;
     private final QueryHistory history;
     private final QueryQueue queue;
+    private final QueryCanceler canceler;
 
-    public QueryApi(ClusterRegistry clusters, QueryHistory history, QueryQueue queue) {
+    public QueryApi(ClusterRegistry clusters, QueryHistory history, QueryQueue queue, QueryCanceler canceler) {
+        this.canceler = canceler;
         this.clusters = clusters;
         this.history = history;
         this.queue = queue;
@@ -50,9 +44,11 @@ public final class QueryApi {
         routes.addForUsers("GET", "/queries", this::searchQueries);
         routes.addForUsers("GET", "/queries/{queryId}", (call, principal) -> getQuery(call.getQueryId(), principal));
         routes.addForUsers(
-                "DELETE", "/queries/{queryId}", (call, principal) -> killQuery(call.getQueryId(), principal));
+                "DELETE", "/queries/{queryId}", (call, principal) -> canceler.killQuery(call.getQueryId(), principal));
         routes.addForUsers(
-                "POST", "/queries/{queryId}/cancel", (call, principal) -> cancelQuery(call.getQueryId(), principal));
+                "POST",
+                "/queries/{queryId}/cancel",
+                (call, principal) -> canceler.cancelQuery(call.getQueryId(), null, principal));
     }
 
     private HttpReply searchQueries(HttpCall call, Principal principal) {
@@ -119,52 +115,6 @@ public final class QueryApi {
         return HttpReply.ofJson(report.putPOJO("summary", summary.get()));
     }
 
-    private HttpReply cancelQuery(QueryId queryId, Principal principal) throws InterruptedException {
-        return stopQuery(
-                queryId,
-                principal,
-                Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + principal.user()),
-                (cluster, target) -> ApiRoutes.forward(cluster, createRequest("POST", target + "/cancel", principal)));
-    }
-
-    HttpReply killQuery(QueryId queryId, Principal principal) throws InterruptedException {
-        return stopQuery(
-                queryId,
-                principal,
-                Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Query was killed by " + principal.user()),
-                (cluster, target) -> killInCluster(cluster, target, principal));
-    }
-
-    /** A refused kill gives up the result of a committed write, but not that of one that is still committing. */
-    private static HttpReply killInCluster(Cluster cluster, QueryId queryId, Principal principal)
-            throws InterruptedException {
-        boolean unfinished = cluster.getLiveQueries().isUnfinished(queryId);
-        HttpReply reply = ApiRoutes.forward(cluster, createRequest("DELETE", queryId.value(), principal));
-        if (reply.status() == HttpStatus.NO_CONTENT_204 || (reply.status() == HttpStatus.CONFLICT_409 && !unfinished)) {
-            cluster.recordKill(queryId);
-        }
-        return reply;
-    }
-
-    /** Only its cluster can tell whether a query that has left the queue, even just now, can still be stopped. */
-    private HttpReply stopQuery(QueryId queryId, Principal principal, Failure failure, StopRequest request)
-            throws InterruptedException {
-        QueryId target = queryId;
-        Optional<QueuedQueryHandle> queued =
-                queryId.getClusterId().equals(ClusterDefinition.GATEWAY_ID) ? queue.find(queryId) : Optional.empty();
-        if (queued.isPresent()) {
-            principal.requireAccess(queryId, queued.get().getUser());
-            Optional<QueryId> clusterQueryId =
-                    queue.failIfWaiting(queued.get(), failure).map(QueueOutcome::clusterQueryId);
-            if (clusterQueryId.isEmpty()) {
-                return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
-            }
-            target = clusterQueryId.get();
-        }
-        Optional<Cluster> cluster = clusters.find(target.getClusterId());
-        return cluster.isPresent() ? request.sendTo(cluster.get(), target) : createNotFoundReply(target);
-    }
-
     Optional<QueryId> findClusterQueryId(QueryId queryId) {
         return queryId.getClusterId().equals(ClusterDefinition.GATEWAY_ID)
                 ? queue.findOutcome(queryId).map(QueueOutcome::clusterQueryId)
@@ -176,7 +126,7 @@ public final class QueryApi {
         return new OutgoingRequest(method, CoordinatorPaths.QUERIES + "/" + relativePath, headers, "");
     }
 
-    private static HttpReply createNotFoundReply(QueryId queryId) {
+    static HttpReply createNotFoundReply(QueryId queryId) {
         return HttpReply.ofText(HttpStatus.NOT_FOUND_404, "Query " + queryId + " is unknown or has expired");
     }
 }

@@ -1,7 +1,5 @@
 package dev.bobbin.gateway.api;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Comparators;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
@@ -25,6 +23,7 @@ import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.routing.StatementRoute;
 import dev.bobbin.gateway.security.Authenticator;
+import dev.bobbin.gateway.security.CredentialReceipts;
 import dev.bobbin.gateway.security.PollingClient;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.StoreUnavailableException;
@@ -74,8 +73,8 @@ public final class StatementProxy {
     private final QueryQueue queue;
     private final QueryHistory history;
     private final ProcedureCalls procedures;
-    private final PendingCancellations cancellations;
-    private final PendingStarts starts;
+    private final CancellationSender cancellations;
+    private final QueryCanceler canceler;
     private final Optional<String> publicUri;
     private final Duration holdTime;
     private final Duration failoverTimeout;
@@ -95,8 +94,8 @@ public final class StatementProxy {
             QueryQueue queue,
             QueryHistory history,
             ProcedureCalls procedures,
-            PendingCancellations cancellations,
-            PendingStarts starts,
+            CancellationSender cancellations,
+            QueryCanceler canceler,
             MeterRegistry registry) {
         this.authenticator = authenticator;
         this.settings = settings;
@@ -105,7 +104,7 @@ public final class StatementProxy {
         this.history = history;
         this.procedures = procedures;
         this.cancellations = cancellations;
-        this.starts = starts;
+        this.canceler = canceler;
         publicUri = configuration.find(GatewayConfig.PUBLIC_URI).map(uri -> uri.replaceFirst("/+$", ""));
         holdTime = configuration.get(GatewayConfig.HOLD_TIME);
         failoverTimeout = configuration.get(GatewayConfig.FAILOVER_TIMEOUT);
@@ -125,15 +124,14 @@ public final class StatementProxy {
         routes.add(
                 "DELETE",
                 QueuedQuery.PATH,
-                call -> holdWhileStoreIsDown(
-                        call,
-                        _ -> cancelQueued(
-                                call,
-                                authenticator.identifyPollingClient(call).principal(),
-                                call.getPathParameter("slug"))));
+                call -> cancelById(
+                        call, authenticator.identifyPollingClient(call).principal(), getSlug(call)));
         routes.add("GET", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::attachQuery));
         routes.add("HEAD", StatementResponse.ATTACH_PATH, this::acknowledgeHeartbeat);
-        routes.add("DELETE", StatementResponse.ATTACH_PATH, call -> holdWhileStoreIsDown(call, this::cancelAttached));
+        routes.add(
+                "DELETE",
+                StatementResponse.ATTACH_PATH,
+                call -> holdWhileStoreIsDown(call, _ -> cancelById(call, authenticator.authenticate(call), null)));
         routes.add("HEAD", StatementResponse.STATEMENT_PATH, this::acknowledgeHeartbeat);
         routes.add("GET", ServerInfo.PATH, _ -> HttpReply.ofJson(ServerInfo.CURRENT));
     }
@@ -175,11 +173,12 @@ public final class StatementProxy {
                     .findArgument(sql, statement.session().preparedStatements())
                     .map(statement::createSubmission)
                     .orElse(statement);
+            String receipt = authenticator.createReceipt(call, principal.user());
             Deadline finalDeadline = Deadline.after(MAX_POST_HOLD_TIME.minus(elapsed));
             // The timeouts of several calls to a paused store add up. A late registration is never polled, so it never
             // starts.
             return Deadline.after(POST_TIMEOUT.minus(elapsed))
-                    .awaitResult(() -> submitStatement(submitted, finalDeadline))
+                    .awaitResult(() -> submitStatement(submitted, receipt, finalDeadline))
                     .orElseGet(() -> HttpReply.ofText(
                             HttpStatus.SERVICE_UNAVAILABLE_503,
                             "Neither a cluster nor the store has taken the query within %d s"
@@ -190,19 +189,21 @@ public final class StatementProxy {
     }
 
     /** A statement waits here for a short failover, which keeps it off the store, and otherwise goes to the queue. */
-    private HttpReply submitStatement(ClientStatement statement, Deadline finalDeadline) throws InterruptedException {
+    private HttpReply submitStatement(ClientStatement statement, String receipt, Deadline finalDeadline)
+            throws InterruptedException {
         Deadline queueDeadline = Deadline.after(Comparators.min(holdTime, finalDeadline.getRemaining()));
         long arrivalNanoTime = System.nanoTime();
         while (true) {
             try {
-                ClientStatement resolved = procedures.resolveKillTarget(statement);
+                ClientStatement resolved =
+                        procedures.resolveKillTarget(statement).withHeader(ProtocolHeaders.SLUG_SUFFIX, receipt);
                 DispatchResult result = attemptDispatch(resolved, arrivalNanoTime);
                 if (result instanceof DispatchResult.Answered answered) {
                     return relay(answered.reply());
                 }
                 if (result instanceof DispatchResult.Deferred deferred
                         && (!deferred.outage() || queueDeadline.hasPassed() || submissionMemory.hasWaiters())) {
-                    return queue.enqueue(resolved, deferred.reason());
+                    return queue.enqueue(resolved, receipt, deferred.reason());
                 }
             } catch (StoreUnavailableException e) {
                 if (finalDeadline.hasPassed()) {
@@ -246,11 +247,6 @@ public final class StatementProxy {
                 ? sendLegacyExpiredPoll(call, cluster, request, principal)
                 : sendPoll(call, cluster, request, Deadline.after(holdTime));
         if (reply.isEmpty()) {
-            if (call.getPath().endsWith("/0") && !client.expired()) {
-                starts.addStart(cluster, call.getQueryId(), request.headers());
-            } else {
-                starts.addHeartbeat(cluster, call.getQueryId(), request.headers());
-            }
             if (cluster.getLiveQueries().isStartBlocked(call.getQueryId())
                     && cluster.getLeader().findReport().isPresent()) {
                 StatementResponse response = new StatementResponse(getBaseUri(call), call.getQueryId(), "QUEUED");
@@ -258,8 +254,10 @@ public final class StatementProxy {
                         .put("waitReason", "The user or the cluster has reached its limit of live queries");
                 return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
             }
+            cluster.recordHeldRequest();
             return createHoldReply(
                     call,
+                    cluster.getLiveQueries().hasLeftQueue(call.getQueryId()) ? "RUNNING" : "QUEUED",
                     cluster.getLeader().getOutageDuration(),
                     GatewayErrorCode.CLUSTER_UNAVAILABLE,
                     "Cluster " + cluster.getId() + " has no leader");
@@ -268,11 +266,14 @@ public final class StatementProxy {
             return awaitPageMemory(call, lease);
         }
         if (reply.get().headers().contains(ProtocolHeaders.LAST_RESPONSE)) {
-            recordEnd(cluster, call.getQueryId());
+            queue.onQueryEnded(cluster, call.getQueryId());
         }
         if (client.expired()) {
             boolean submission = SubmissionTokens.isSubmission(call.getPathParameter("token"));
-            return relay(OutcomeFilter.filterReply(reply.get(), submission)
+            return relay(OutcomeFilter.filterReply(
+                            reply.get(),
+                            submission,
+                            new StatementResponse(getBaseUri(call), call.getQueryId(), "FAILED"))
                     .orElseThrow(() -> authenticator.createRefusal(call)));
         }
         return relay(reply.get());
@@ -294,7 +295,6 @@ public final class StatementProxy {
         record Report(QuerySummary summary) {}
 
         Deadline deadline = Deadline.after(holdTime);
-        boolean startPending = starts.hasStart(call.getQueryId());
         Optional<HttpReply> report = cluster.getLeader()
                 .send(QueryApi.createRequest("GET", call.getQueryId().value(), principal), deadline);
         if (report.isEmpty() || report.get().status() != HttpStatus.OK_200) {
@@ -305,11 +305,7 @@ public final class StatementProxy {
             return sendPoll(call, cluster, request, deadline)
                     .map(reply -> OutcomeFilter.addMissingEffect(reply, summary.sql()));
         }
-        if (!startPending) {
-            throw authenticator.createRefusal(call);
-        }
-        Thread.sleep(MAX_POLL_WAIT);
-        return Optional.empty();
+        throw authenticator.createRefusal(call);
     }
 
     /** Clients do not pause between polls, so the reply that repeats the poll waits until the page has room. */
@@ -327,23 +323,12 @@ public final class StatementProxy {
     }
 
     private HttpReply pollQueued(HttpCall call) throws InterruptedException {
-        String slug = call.getPathParameter("slug");
-        PollingClient client = authenticator.identifyPollingClient(call);
-        Principal principal = client.principal();
-        if (client.expired()) {
-            QueuedQueryHandle query = getQueuedQuery(call, principal, slug);
-            if (!query.startsOnAttach()) {
-                // It starts only on a poll with valid credentials.
-                throw authenticator.createRefusal(call);
-            }
-            return queue.awaitReply(query, MAX_POLL_WAIT);
-        }
-        try {
-            return queue.poll(getQueuedQuery(call, principal, slug), MAX_POLL_WAIT);
-        } catch (StoreUnavailableException e) {
-            queue.deferStart(call.getQueryId(), slug, principal.admin() ? null : principal.user());
-            throw e;
-        }
+        // Status 401 is a true failure here, since the statement starts only on a later poll with valid credentials.
+        Principal principal = authenticator.authenticate(call);
+        return queue.poll(
+                queue.getAuthorizedQuery(call.getQueryId(), getSlug(call), principal),
+                authenticator.createReceipt(call, principal.user()),
+                MAX_POLL_WAIT);
     }
 
     private HttpReply attachQuery(HttpCall call) throws InterruptedException {
@@ -353,7 +338,9 @@ public final class StatementProxy {
         try {
             reply = hasQueueId(call)
                     ? attachQueued(call, principal)
-                    : getPage(call, new PollingClient(principal, false));
+                    : getPage(
+                            call,
+                            new PollingClient(principal, false, authenticator.createReceipt(call, principal.user())));
         } catch (HttpStatusException e) {
             reply = e.getReply();
         }
@@ -368,12 +355,12 @@ public final class StatementProxy {
     }
 
     private HttpReply attachQueued(HttpCall call, Principal principal) throws InterruptedException {
-        QueuedQueryHandle query = getQueuedQuery(call, principal, null);
+        QueuedQueryHandle query = queue.getAuthorizedQuery(call.getQueryId(), null, principal);
         Optional<QueueOutcome> outcome = queue.awaitOutcome(query, MAX_POLL_WAIT);
         if (outcome.isEmpty()) {
-            return queue.failAfterStoreOutage(query, false)
-                    .orElseGet(
-                            () -> queue.createWaitResponse(query).continueAt(getBaseUri(call) + getPathAndQuery(call)));
+            return queue.getStoreOutageDuration().isZero()
+                    ? queue.createWaitResponse(query).continueAt(getBaseUri(call) + getPathAndQuery(call))
+                    : createStoreHoldReply(call);
         }
         QueryId clusterQueryId = outcome.get().clusterQueryId();
         return clusterQueryId == null
@@ -386,13 +373,13 @@ public final class StatementProxy {
         return call.getQueryId().getClusterId().equals(ClusterDefinition.GATEWAY_ID);
     }
 
-    /** A client stops its heartbeats after three failures, so one that reaches no leader is saved and acknowledged. */
+    /** A client stops its heartbeats after three failures, so one that reaches no leader is acknowledged too. */
     private HttpReply sendHeartbeat(HttpCall call) throws InterruptedException {
-        OutgoingRequest request = createRequest(call, new PollingClient(authenticator.authenticate(call), false));
+        OutgoingRequest request = createRequest(call, new PollingClient(authenticator.authenticate(call), false, ""));
         Cluster cluster = getOwner(call.getQueryId());
-        Optional<HttpReply> reply = cluster.getLeader().sendOnce(request, Deadline.after(holdTime));
+        Optional<HttpReply> reply = cluster.getLeader().send(request, Deadline.after(holdTime));
         if (reply.isEmpty()) {
-            starts.addHeartbeat(cluster, call.getQueryId(), request.headers());
+            cluster.recordHeldRequest();
         }
         return HttpReply.ofStatus(reply.map(HttpReply::status).orElse(HttpStatus.OK_200));
     }
@@ -406,53 +393,19 @@ public final class StatementProxy {
             var _ = cluster.getLeader().sendOnce(lastPoll, Deadline.after(holdTime));
             return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
         }
-        return cancelInCluster(cluster, call.getQueryId(), request);
+        HttpReply reply =
+                cancellations.sendCancellation(cluster, call.getQueryId(), request, cancellations.createDeadline());
+        if (reply.status() == HttpStatus.NO_CONTENT_204) {
+            queue.onQueryEnded(cluster, call.getQueryId());
+        }
+        return relay(reply);
     }
 
-    private HttpReply cancelAttached(HttpCall call) throws InterruptedException {
-        Principal principal = authenticator.authenticate(call);
-        if (hasQueueId(call)) {
-            return cancelQueued(call, principal, null);
-        }
-        QueryId queryId = call.getQueryId();
-        HttpReply reply = cancelInCluster(
-                getOwner(queryId), queryId, QueryApi.createRequest("POST", queryId + "/cancel", principal));
+    private HttpReply cancelById(HttpCall call, Principal principal, @Nullable String slug)
+            throws InterruptedException {
+        HttpReply reply = canceler.cancelQuery(call.getQueryId(), slug, principal);
         // The client protocol does not report that a cancel came too late.
         return reply.status() == HttpStatus.CONFLICT_409 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204) : reply;
-    }
-
-    /** Java clients ignore the status of a cancellation, so one that the store fails is repeated here. */
-    private HttpReply cancelQueued(HttpCall call, Principal principal, @Nullable String slug)
-            throws InterruptedException {
-        Optional<QueueOutcome> registration;
-        try {
-            registration = queue.failIfWaiting(getQueuedQuery(call, principal, slug), QueryQueue.CANCELLATION);
-        } catch (StoreUnavailableException e) {
-            queue.deferCancellation(call.getQueryId(), slug, principal.admin() ? null : principal.user());
-            throw e;
-        }
-        if (registration.isEmpty()) {
-            return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
-        }
-        QueryId queryId = requireNonNull(registration.get().clusterQueryId());
-        return cancelInCluster(getOwner(queryId), queryId, registration.get().createCancelRequest());
-    }
-
-    private HttpReply cancelInCluster(Cluster cluster, QueryId queryId, OutgoingRequest request)
-            throws InterruptedException {
-        Optional<HttpReply> reply = cancellations.sendOrSave(cluster, queryId, request, Deadline.after(holdTime));
-        if (reply.isEmpty()) {
-            return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
-        }
-        if (reply.get().status() == HttpStatus.NO_CONTENT_204) {
-            recordEnd(cluster, queryId);
-        }
-        return relay(reply.get());
-    }
-
-    private void recordEnd(Cluster cluster, QueryId queryId) {
-        cluster.getLiveQueries().remove(queryId);
-        queue.onQueryEnded();
     }
 
     /** Only a queued query, or one whose cluster this gateway does not know, needs the store. */
@@ -461,22 +414,27 @@ public final class StatementProxy {
             return endpoint.handle(call);
         } catch (StoreUnavailableException e) {
             Thread.sleep(MAX_POLL_WAIT);
-            String reason = QueryQueue.STORE_OUTAGE_REASON;
             return switch (call.getMethod()) {
-                case "GET" ->
-                    createHoldReply(
-                            call,
-                            Comparators.max(settings.getAge(), queue.getStoreOutageDuration()),
-                            GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
-                            reason);
+                case "GET" -> createStoreHoldReply(call);
                 case "HEAD" -> HttpReply.ofStatus(HttpStatus.OK_200);
-                default -> HttpReply.ofText(HttpStatus.SERVICE_UNAVAILABLE_503, reason);
+                default -> HttpReply.ofText(HttpStatus.SERVICE_UNAVAILABLE_503, QueryQueue.STORE_OUTAGE_REASON);
             };
         }
     }
 
-    private HttpReply createHoldReply(HttpCall call, Duration outage, ErrorCode timeoutCode, String reason) {
-        StatementResponse response = new StatementResponse(getBaseUri(call), call.getQueryId(), "RUNNING");
+    private HttpReply createStoreHoldReply(HttpCall call) {
+        return createHoldReply(
+                call,
+                "QUEUED",
+                Comparators.max(settings.getAge(), queue.getStoreOutageDuration()),
+                GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
+                QueryQueue.STORE_OUTAGE_REASON);
+    }
+
+    /** @param state {@code RUNNING} only if the start is logged, since the client of a detached query may then leave */
+    private HttpReply createHoldReply(
+            HttpCall call, String state, Duration outage, ErrorCode timeoutCode, String reason) {
+        StatementResponse response = new StatementResponse(getBaseUri(call), call.getQueryId(), state);
         if (outage.compareTo(failoverTimeout) > 0) {
             return relay(response.fail(Failure.of(
                     timeoutCode,
@@ -488,14 +446,8 @@ public final class StatementProxy {
         return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
     }
 
-    private QueuedQueryHandle getQueuedQuery(HttpCall call, Principal principal, @Nullable String slug) {
-        QueryId queryId = call.getQueryId();
-        QueuedQueryHandle query = queue.find(queryId)
-                .filter(candidate -> candidate.matchesSlug(slug))
-                .orElseThrow(() -> new HttpStatusException(
-                        HttpStatus.NOT_FOUND_404, "Query " + queryId + " is unknown or has expired"));
-        principal.requireAccess(queryId, query.getUser());
-        return query;
+    private static String getSlug(HttpCall call) {
+        return CredentialReceipts.removeReceipt(call.getPathParameter("slug"));
     }
 
     private Cluster getOwner(QueryId queryId) {
@@ -507,12 +459,15 @@ public final class StatementProxy {
     }
 
     private OutgoingRequest createRequest(HttpCall call, PollingClient client) {
-        HttpFields.Mutable headers =
-                client.principal().createOwnerHeaders().add(ProtocolHeaders.BASE_URI, getBaseUri(call));
+        HttpFields.Mutable headers = client.principal()
+                .createOwnerHeaders()
+                .add(ProtocolHeaders.BASE_URI, getBaseUri(call))
+                .add(ProtocolHeaders.SLUG_SUFFIX, client.receipt());
         if (client.expired()) {
             headers.add(ProtocolHeaders.CREDENTIALS_EXPIRED, "true");
         }
-        return new OutgoingRequest(call.getMethod(), getPathAndQuery(call), headers, "");
+        return new OutgoingRequest(
+                call.getMethod(), CredentialReceipts.removeReceipt(getPathAndQuery(call)), headers, "");
     }
 
     private static String getPathAndQuery(HttpCall call) {

@@ -33,6 +33,7 @@ public final class Cluster implements AutoCloseable {
     /** Covers the time between a query's logged end and its visibility, and clock differences between leaders. */
     private static final Duration LISTING_OVERLAP = Duration.ofSeconds(5);
 
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
     private static final Duration MAX_LISTING_AGE = Duration.ofSeconds(10);
     /** Time for every gateway to read a drain from the store and to finish the registrations that it had begun. */
     private static final Duration DRAIN_PROPAGATION_TIME = Duration.ofSeconds(3);
@@ -57,6 +58,8 @@ public final class Cluster implements AutoCloseable {
     private final Consumer<QuerySummary> stateListener;
     private final BooleanSupplier definitionCurrent;
     private final PeriodicTask lister;
+    private final OutageReporter outageReporter;
+    private final PeriodicTask heartbeatTask;
     private final CountDownLatch firstListing = new CountDownLatch(1);
     private final Deadline discoveryDeadline = Deadline.after(LEADER_DISCOVERY_TIMEOUT);
     private volatile ClusterDefinition definition;
@@ -97,6 +100,13 @@ public final class Cluster implements AutoCloseable {
         this.stateListener = stateListener;
         leader = new LeaderClient(definition.id(), definition.coordinators(), client);
         lister = new PeriodicTask("list-queries-" + definition.id(), LISTING_INTERVAL, this::listQueries).start();
+        outageReporter = new OutageReporter(leader);
+        LegacyCommitLease commitLease = new LegacyCommitLease(leader);
+        heartbeatTask = new PeriodicTask("send-heartbeats-" + definition.id(), HEARTBEAT_INTERVAL, () -> {
+                    outageReporter.reportOutage();
+                    commitLease.renewLease();
+                })
+                .start();
     }
 
     public String getId() {
@@ -190,6 +200,11 @@ public final class Cluster implements AutoCloseable {
         savedStateCount = stateCount;
     }
 
+    /** Records that the gateway has answered a poll or heartbeat that reached no leader. */
+    public void recordHeldRequest() {
+        outageReporter.recordHeldRequest();
+    }
+
     public void recordKill(QueryId queryId) {
         if (unreadResultsUnknown) {
             killedIds.add(queryId);
@@ -273,6 +288,7 @@ public final class Cluster implements AutoCloseable {
     @Override
     public void close() {
         lister.stop();
+        heartbeatTask.stop();
         leader.close();
     }
 }

@@ -136,6 +136,12 @@ public final class LiveQueryTracker {
         return queries.containsKey(queryId);
     }
 
+    /** Returns whether a listing has shown the query in a state after {@code QUEUED}. */
+    public synchronized boolean hasLeftQueue(QueryId queryId) {
+        QuerySummary query = queries.get(queryId);
+        return query != null && !query.state().equals("QUEUED");
+    }
+
     public synchronized boolean isUnfinished(QueryId queryId) {
         QuerySummary query = queries.get(queryId);
         return query != null && !query.hasEnded();

@@ -1,13 +1,11 @@
 package dev.bobbin.gateway.queue;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
 import dev.bobbin.core.config.Configuration;
-import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -21,13 +19,13 @@ import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
 import dev.bobbin.gateway.routing.Dispatcher;
 import dev.bobbin.gateway.routing.StatementRoute;
+import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.CorruptRecordException;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
 import dev.bobbin.http.HttpReply;
-import dev.bobbin.http.OutgoingRequest;
-import dev.bobbin.http.protocol.CoordinatorPaths;
+import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.StatementResponse;
@@ -41,7 +39,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,7 +47,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The queries that no cluster can take yet. They are in the store, so any gateway serves them and dispatches them, oldest
  * first. A gateway claims a query before it registers it. If the claim expires and two gateways register it, the store
- * picks one registration and the other never starts.
+ * picks one registration. The queue starts nothing: only the submitter's poll of a registration does, through its cluster's log.
  */
 public final class QueryQueue implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryQueue.class);
@@ -60,14 +57,16 @@ public final class QueryQueue implements AutoCloseable {
     private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
     /** Time for a query that has left the queue to appear as started in its cluster's listing. */
     private static final Duration ADOPTION_WINDOW = Duration.ofSeconds(5);
-    /** Time for every gateway to reconnect to the store after an outage, and to apply its deferred cancellations. */
-    private static final Duration START_DELAY_AFTER_OUTAGE = Duration.ofSeconds(10);
+
+    /** Well below the default of {@code query.result-retention}, for which a cluster knows an ended query. */
+    private static final Duration MAX_ENTRY_STALENESS = Duration.ofMinutes(5);
 
     public static final String STORE_OUTAGE_REASON = "The gateway's store is unavailable";
     public static final String PRECEDING_QUERIES_REASON = "Earlier queries are waiting in the gateway";
-    public static final Failure CANCELLATION = Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled");
 
     private record Entry(QueuedQueryHandle query, CountDownLatch resolved, AtomicReference<String> waitReason) {}
+
+    private record DeferredFailure(QueryId queryId, Failure failure) {}
 
     private final QueueStore store;
     private final Dispatcher dispatcher;
@@ -76,21 +75,18 @@ public final class QueryQueue implements AutoCloseable {
     private final long maxBytes;
     private final Duration timeout;
     private final Duration failoverTimeout;
-    private final DeferredRequests deferredRequests;
-    private final ResolvedQueries resolvedQueries;
-    private final TombstonePublisher tombstones;
+
+    /** The failures that the store could not take, by the key of their cancellation. They precede this gateway's next dispatch. */
+    private final Map<String, DeferredFailure> deferredFailures = new ConcurrentHashMap<>();
+
     private final Map<QueryId, Entry> entries = new ConcurrentHashMap<>();
     private final Cache<QueryId, Boolean> knownOutcomeIds =
             Caffeine.newBuilder().expireAfterAccess(CLEANUP_INTERVAL).build();
     private final QueueRefresher refresher = new QueueRefresher(this::refreshEntries);
 
     private final PeriodicTask dispatchTask;
+    private volatile Deadline entriesExpiry = Deadline.after(MAX_ENTRY_STALENESS);
     private Deadline nextCleanup = Deadline.after(CLEANUP_INTERVAL);
-
-    private Deadline startDeadline = Deadline.after(Duration.ZERO);
-
-    /** Whether the current pass began before {@code startDeadline}. It then neither registers nor starts a detached query. */
-    private boolean startsDelayed;
 
     /** Null unless the store has failed the latest dispatch pass. */
     private volatile @Nullable Stopwatch storeOutage;
@@ -103,14 +99,11 @@ public final class QueryQueue implements AutoCloseable {
         timeout = configuration.get(GatewayConfig.QUEUE_TIMEOUT);
         maxBytes = configuration.get(GatewayConfig.QUEUE_MAX_SIZE);
         failoverTimeout = configuration.get(GatewayConfig.FAILOVER_TIMEOUT);
-        deferredRequests = new DeferredRequests(configuration.get(NodeConfig.DATA_DIRECTORY), capacity);
-        resolvedQueries = new ResolvedQueries(configuration.get(NodeConfig.DATA_DIRECTORY));
-        tombstones = new TombstonePublisher(clusters, resolvedQueries, deferredRequests, timeout);
         dispatchTask = new PeriodicTask("dispatch-queue", DISPATCH_INTERVAL, this::runDispatchPass).start();
     }
 
     /** Saves the statement, and returns the response that tells the client to poll. */
-    public HttpReply enqueue(ClientStatement statement, String waitReason) {
+    public HttpReply enqueue(ClientStatement statement, String receipt, String waitReason) {
         QueuedQuery stored = QueuedQuery.create(statement);
         QueuedQueryHandle query = createHandle(stored);
         if (!store.insert(stored, capacity, maxBytes)) {
@@ -127,7 +120,7 @@ public final class QueryQueue implements AutoCloseable {
         LOG.info("Query {} of user {} waits: {}", query.queryId(), query.getUser(), waitReason);
         trackQuery(query).waitReason().set(waitReason);
         dispatchTask.trigger();
-        return query.createWaitResponse(waitReason).continueAt(query.getPollUri());
+        return query.createWaitResponse(waitReason).continueAt(query.getPollUri(receipt));
     }
 
     /** Reads the queries that other gateways have queued or dispatched before {@code arrivalNanoTime}, unless the store fails. */
@@ -190,6 +183,16 @@ public final class QueryQueue implements AutoCloseable {
         return Optional.ofNullable(entries.get(queryId)).map(Entry::query).or(() -> loadHandle(queryId));
     }
 
+    /** @param slug null if the request names the query by its ID alone */
+    public QueuedQueryHandle getAuthorizedQuery(QueryId queryId, @Nullable String slug, Principal principal) {
+        QueuedQueryHandle query = find(queryId)
+                .filter(candidate -> candidate.matchesSlug(slug))
+                .orElseThrow(() -> new HttpStatusException(
+                        HttpStatus.NOT_FOUND_404, "Query " + queryId + " is unknown or has expired"));
+        principal.requireAccess(queryId, query.getUser());
+        return query;
+    }
+
     private Optional<QueuedQueryHandle> loadHandle(QueryId queryId) {
         return store.find(queryId).map(this::createHandle);
     }
@@ -204,33 +207,6 @@ public final class QueryQueue implements AutoCloseable {
         return outage == null ? Duration.ZERO : outage.elapsed();
     }
 
-    /**
-     * Returns the error for a client whose query has waited too long for the store.
-     *
-     * @param needsClient whether the query starts only if this client polls it again
-     */
-    public Optional<HttpReply> failAfterStoreOutage(QueuedQueryHandle query, boolean needsClient)
-            throws InterruptedException {
-        Duration outage = getStoreOutageDuration();
-        if (outage.compareTo(failoverTimeout) <= 0
-                || (!needsClient && query.getAge().compareTo(timeout) <= 0)) {
-            return Optional.empty();
-        }
-        String message = "%s: the outage of %d s exceeds %s"
-                .formatted(STORE_OUTAGE_REASON, outage.toSeconds(), GatewayConfig.FAILOVER_TIMEOUT.name());
-        if (needsClient) {
-            deferCancellation(query.queryId(), null, null);
-        }
-        if (!needsClient || query.startsOnAttach()) {
-            return Optional.of(createFailureReply(
-                    query,
-                    Failure.of(
-                            GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
-                            message + ". The outcome is unknown: another gateway may have started the statement")));
-        }
-        return Optional.of(createFailureReply(query, Failure.of(GatewayErrorCode.GATEWAY_STORE_UNAVAILABLE, message)));
-    }
-
     private static HttpReply createFailureReply(QueuedQueryHandle query, Failure failure) {
         return new StatementResponse(query.baseUri(), query.queryId(), "FAILED").fail(failure);
     }
@@ -239,27 +215,22 @@ public final class QueryQueue implements AutoCloseable {
         return store.findOutcome(queryId);
     }
 
-    /** Returns the response to a poll: the query's outcome as soon as it has one, or else a wait reply after {@code maxWait}. */
-    public HttpReply poll(QueuedQueryHandle query, Duration maxWait) throws InterruptedException {
-        if (query.detached()) {
-            try {
-                store.requestStart(query.queryId());
-            } catch (StoreUnavailableException e) {
-                // The poll must not fail, because an earlier one may have stored the request.
-                deferredRequests.addStart(new DeferredRequests.Request(query.queryId(), null, null), true);
-            }
-        }
-        return awaitReply(query, maxWait);
-    }
-
-    /** Like {@link #poll}, but does not request the start of a detached query. */
-    public HttpReply awaitReply(QueuedQueryHandle query, Duration maxWait) throws InterruptedException {
+    /** Returns the response to the submitter's poll: the query's outcome as soon as it has one, or else a wait reply after {@code maxWait}. */
+    public HttpReply poll(QueuedQueryHandle query, String receipt, Duration maxWait) throws InterruptedException {
         Optional<QueueOutcome> outcome = awaitOutcome(query, maxWait);
         if (outcome.isPresent()) {
             return outcome.get().toReply();
         }
-        return failAfterStoreOutage(query, !query.detached())
-                .orElseGet(() -> createWaitResponse(query).continueAt(query.getPollUri()));
+        Duration outage = getStoreOutageDuration();
+        if (outage.compareTo(failoverTimeout) <= 0) {
+            return createWaitResponse(query).continueAt(query.getPollUri(receipt));
+        }
+        Failure failure = Failure.of(
+                GatewayErrorCode.GATEWAY_STORE_UNAVAILABLE,
+                "%s: the outage of %d s exceeds %s"
+                        .formatted(STORE_OUTAGE_REASON, outage.toSeconds(), GatewayConfig.FAILOVER_TIMEOUT.name()));
+        deferFailure(new QueueCancellation(query.queryId(), null, null), failure);
+        return createFailureReply(query, failure);
     }
 
     /** Returns empty if the query still waits after {@code maxWait}. */
@@ -286,52 +257,42 @@ public final class QueryQueue implements AutoCloseable {
                 .orElse(PRECEDING_QUERIES_REASON));
     }
 
-    /** Fails the query if it still waits. Returns its outcome if a cluster has registered it, and empty if it will never run. */
-    public Optional<QueueOutcome> failIfWaiting(QueuedQueryHandle query, Failure failure) throws InterruptedException {
-        if (failQuery(query, failure)) {
-            if (query.startsOnAttach()) {
-                tombstones.publishToAll();
-            }
-            return Optional.empty();
+    /** Fails the query if it still waits. Returns its ID in the cluster that has registered it, or empty if it will never run. */
+    public Optional<QueryId> failIfWaiting(QueuedQueryHandle query, Failure failure) {
+        return failQuery(query, failure)
+                ? Optional.empty()
+                : store.findOutcome(query.queryId()).map(QueueOutcome::clusterQueryId);
+    }
+
+    /** Fails the query when the store returns, if it still waits. The queue's capacity bounds the requests whose query may not exist. */
+    public void deferFailure(QueueCancellation cancellation, Failure failure) {
+        if (deferredFailures.size() < capacity || isTracked(cancellation)) {
+            deferredFailures.putIfAbsent(
+                    cancellation.formatKey(), new DeferredFailure(cancellation.queryId(), failure));
         }
-        return store.findOutcome(query.queryId()).filter(outcome -> outcome.clusterQueryId() != null);
     }
 
-    /**
-     * Cancels the query when the store is available again, before this gateway dispatches or starts it. Meanwhile the clusters
-     * refuse it. The queue's capacity bounds the number of such requests, whose query may not exist.
-     */
-    public void deferCancellation(QueryId queryId, @Nullable String slug, @Nullable String requiredOwner)
-            throws InterruptedException {
-        DeferredRequests.Request cancellation = new DeferredRequests.Request(queryId, slug, requiredOwner);
-        Entry entry = entries.get(queryId);
-        deferredRequests.addCancellation(cancellation, entry != null && cancellation.isAuthorized(entry.query()));
-        tombstones.publishToAll();
+    /** Returns whether {@code cancellation} is authorized, and its query waited so recently that no cluster can have run and forgotten it. */
+    public boolean wasRecentlyWaiting(QueueCancellation cancellation) {
+        return isTracked(cancellation) && !entriesExpiry.hasPassed();
     }
 
-    /** Records the poll of a query that the store could not load. If it is detached, it then starts without its client. */
-    public void deferStart(QueryId queryId, String slug, @Nullable String requiredOwner) {
-        deferredRequests.addStart(new DeferredRequests.Request(queryId, slug, requiredOwner), false);
+    private boolean isTracked(QueueCancellation cancellation) {
+        Entry entry = entries.get(cancellation.queryId());
+        return entry != null && cancellation.isAuthorized(entry.query());
     }
 
-    /** A cancellation of a registered query stays deferred until a leader answers. */
-    private void applyDeferredCancellations() throws InterruptedException {
-        for (DeferredRequests.Request cancellation : deferredRequests.listCancellations()) {
+    private void applyDeferredFailures() {
+        deferredFailures.forEach((key, deferred) -> {
             try {
-                Optional<QueuedQueryHandle> query = find(cancellation.queryId()).filter(cancellation::isAuthorized);
-                Optional<QueueOutcome> registration =
-                        query.isPresent() ? failIfWaiting(query.get(), CANCELLATION) : Optional.empty();
-                Optional<Cluster> cluster = registration.flatMap(this::findCluster);
-                if (cluster.isEmpty()
-                        || sendToLeader(
-                                cluster.get(), registration.orElseThrow().createCancelRequest())) {
-                    deferredRequests.removeCancellation(cancellation);
-                }
+                store.find(deferred.queryId())
+                        .filter(query -> QueueCancellation.listKeys(query).contains(key))
+                        .ifPresent(query -> failQuery(createHandle(query), deferred.failure()));
             } catch (CorruptRecordException e) {
-                LOG.warn("Dropping the cancellation of query {}", cancellation.queryId(), e);
-                deferredRequests.removeCancellation(cancellation);
+                LOG.warn("Dropping the cancellation of the undecodable query {}", deferred.queryId(), e);
             }
-        }
+            deferredFailures.remove(key);
+        });
     }
 
     public List<QuerySummary> listWaiting() {
@@ -353,8 +314,9 @@ public final class QueryQueue implements AutoCloseable {
         return entries.size();
     }
 
-    /** Triggers a dispatch pass, because a user or a cluster may be below its limit again. */
-    public void onQueryEnded() {
+    /** Stops counting the query, and triggers a dispatch pass, because its user or cluster may be below a limit again. */
+    public void onQueryEnded(Cluster cluster, QueryId queryId) {
+        cluster.getLiveQueries().remove(queryId);
         if (!entries.isEmpty()) {
             dispatchTask.trigger();
         }
@@ -380,11 +342,9 @@ public final class QueryQueue implements AutoCloseable {
             dispatchAll();
         } catch (StoreUnavailableException e) {
             storeFailed = true;
-            startDeadline = Deadline.after(START_DELAY_AFTER_OUTAGE);
             throw e;
         } finally {
             storeOutage = storeFailed ? requireNonNullElse(storeOutage, Stopwatch.createStarted()) : null;
-            resolvedQueries.saveIfChanged();
         }
     }
 
@@ -398,39 +358,18 @@ public final class QueryQueue implements AutoCloseable {
         return refreshed;
     }
 
-    private void failRestoredQuery(QueryId queryId) {
-        try {
-            find(queryId)
-                    .ifPresent(
-                            query -> failQuery(
-                                    query,
-                                    Failure.of(
-                                            GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
-                                            "The gateway's store was restored or copied while the detached query waited. It is not started, because it may have run or been canceled since")));
-        } catch (CorruptRecordException e) {
-            LOG.warn("The restored query {} is undecodable, so it never starts", queryId, e);
-        }
-    }
-
     private void dispatchAll() throws InterruptedException {
-        store.forEachRestoredStart(this::failRestoredQuery);
         Map<QueryId, Entry> resolvedElsewhere = new HashMap<>(entries);
         List<QueryId> waiting = store.listWaiting();
         waiting.forEach(resolvedElsewhere::remove);
         resolvedElsewhere.values().forEach(entry -> adoptOutcome(entry.query()));
         adoptRecentOutcomes();
-        applyDeferredCancellations();
-        startsDelayed = !startDeadline.hasPassed();
-        startDetachedQueries();
+        entriesExpiry = Deadline.after(MAX_ENTRY_STALENESS);
+        applyDeferredFailures();
         // Capacity that becomes free during this pass must not let a later query overtake an earlier one.
         Map<List<String>, String> waitReasonsByUserAndGroup = new HashMap<>();
         RuntimeException rowFailure = null;
         for (QueryId queryId : waiting) {
-            if (resolvedQueries.contains(queryId)) {
-                // This has no effect if the query was resolved after the listing.
-                failRestoredQuery(queryId);
-                continue;
-            }
             try {
                 Optional<QueuedQueryHandle> query = find(queryId);
                 if (query.isPresent()) {
@@ -475,9 +414,6 @@ public final class QueryQueue implements AutoCloseable {
             String earlierReason = route.kill()
                     ? waitReasons.get(groupKey)
                     : waitReasons.getOrDefault(userKey, waitReasons.get(groupKey));
-            if (earlierReason == null && startsDelayed && query.detached()) {
-                earlierReason = "The gateways are applying the cancellations of an outage of their store";
-            }
             switch (earlierReason == null
                     ? dispatcher.dispatch(route, () -> claimStatement(query.queryId()))
                     : new DispatchResult.Deferred(earlierReason, false)) {
@@ -525,14 +461,6 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     private void resolveQuery(QueuedQueryHandle query, HttpReply reply) throws InterruptedException {
-        if (reply.status() == HttpStatus.GONE_410) {
-            if (reply.getText().equals(TombstoneKeys.formatOutcomeKey(query.queryId()))) {
-                failRestoredQuery(query.queryId());
-            } else {
-                failQuery(query, CANCELLATION);
-            }
-            return;
-        }
         if (reply.status() != HttpStatus.OK_200) {
             throw new BobbinException(
                     StandardErrorCode.GENERIC_INTERNAL_ERROR,
@@ -541,22 +469,20 @@ public final class QueryQueue implements AutoCloseable {
         String clusterQueryId = reply.headers().get(ProtocolHeaders.QUERY_ID);
         QueueOutcome outcome =
                 new QueueOutcome(reply.getText(), clusterQueryId == null ? null : new QueryId(clusterQueryId));
-        boolean startRequested = query.detached() && store.isStartRequested(query.queryId());
         if (store.setOutcome(query.queryId(), outcome)) {
             LOG.info(
                     "Query {} leaves the queue as {}",
                     query.queryId(),
                     requireNonNullElse(clusterQueryId, "a refusal"));
-            resolvedQueries.addIfDetached(query);
             untrackQuery(query.queryId());
-            Optional<Cluster> cluster = findCluster(outcome);
-            if (startRequested && cluster.isPresent() && !deferredRequests.hasCancellation(query.queryId())) {
-                // The start must not depend on a further use of the store. The next pass repeats and completes it.
-                var _ = sendStart(cluster.get(), query.queryId(), outcome);
-            }
         } else {
-            // If the cancellation fails, the registration expires unpolled.
-            cancelRegistration(outcome);
+            // A cluster gives both gateways the same registration. If the cancellation fails, the registration expires
+            // unpolled.
+            if (!store.findOutcome(query.queryId())
+                    .map(QueueOutcome::clusterQueryId)
+                    .equals(Optional.ofNullable(outcome.clusterQueryId()))) {
+                cancelRegistration(outcome);
+            }
             adoptOutcome(query);
         }
     }
@@ -568,9 +494,6 @@ public final class QueryQueue implements AutoCloseable {
                 .ifPresent(id -> clusters.find(id.getClusterId())
                         .ifPresent(cluster -> cluster.getLiveQueries()
                                 .addIfUnknown(query.summary().withQueryId(id))));
-        if (outcome.isPresent()) {
-            resolvedQueries.addIfDetached(query);
-        }
         untrackQuery(query.queryId());
     }
 
@@ -579,7 +502,6 @@ public final class QueryQueue implements AutoCloseable {
         if (!store.setFailure(query.summarize(null).withFailure(failure), new QueueOutcome(reply.getText(), null))) {
             return false;
         }
-        resolvedQueries.addIfDetached(query);
         untrackQuery(query.queryId());
         return true;
     }
@@ -593,51 +515,6 @@ public final class QueryQueue implements AutoCloseable {
         }
     }
 
-    /** Starts the registered queries that may have lost their client. The request stays in the store until a leader answers. */
-    private void startDetachedQueries() throws InterruptedException {
-        for (DeferredRequests.Request start : deferredRequests.listStarts()) {
-            try {
-                find(start.queryId())
-                        .filter(query -> query.detached() && start.isAuthorized(query))
-                        .ifPresent(query -> store.requestStart(query.queryId()));
-            } catch (CorruptRecordException e) {
-                LOG.warn("Dropping the start of query {}", start.queryId(), e);
-            }
-            deferredRequests.removeStart(start);
-        }
-        if (startsDelayed) {
-            return;
-        }
-        for (QueryId queryId : store.listPendingStarts()) {
-            if (deferredRequests.hasCancellation(queryId)) {
-                continue;
-            }
-            Optional<QueueOutcome> outcome = store.findOutcome(queryId);
-            Optional<Cluster> cluster = outcome.flatMap(this::findCluster);
-            if (cluster.isEmpty() || sendStart(cluster.get(), queryId, outcome.orElseThrow())) {
-                store.completeStart(queryId);
-            }
-        }
-    }
-
-    private boolean sendStart(Cluster cluster, QueryId queryId, QueueOutcome outcome) throws InterruptedException {
-        resolvedQueries.addDetached(queryId);
-        return tombstones.publishTo(cluster)
-                && dispatcher.admitStart(cluster, requireNonNull(outcome.clusterQueryId()), HttpFields.EMPTY)
-                && sendToLeader(
-                        cluster,
-                        OutgoingRequest.of(
-                                "POST", CoordinatorPaths.QUERIES + "/" + outcome.clusterQueryId() + "/start"));
-    }
-
-    /** Returns whether a leader has answered. */
-    private static boolean sendToLeader(Cluster cluster, OutgoingRequest request) throws InterruptedException {
-        return cluster.getLeader()
-                .sendOnce(request, Deadline.after(Dispatcher.REGISTRATION_TIMEOUT))
-                .filter(reply -> !HttpStatus.isServerError(reply.status()))
-                .isPresent();
-    }
-
     private Optional<Cluster> findCluster(QueueOutcome outcome) {
         return Optional.ofNullable(outcome.clusterQueryId()).flatMap(queryId -> clusters.find(queryId.getClusterId()));
     }
@@ -645,7 +522,5 @@ public final class QueryQueue implements AutoCloseable {
     @Override
     public void close() {
         dispatchTask.close();
-        tombstones.close();
-        resolvedQueries.saveIfChanged();
     }
 }

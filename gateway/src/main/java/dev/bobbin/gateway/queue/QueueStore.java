@@ -5,16 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.history.HistoryStore;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.store.StoredJson;
+import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 
 /** The table of queries that wait, or have waited, in the gateways. The first outcome of a query is final. */
 public final class QueueStore {
+    /** Bounds each operation that a client's request waits for. The timeouts of the pool and the driver add up, or can be turned off. */
+    public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
+
     private final Database database;
     private final String claimOwner = UUID.randomUUID().toString();
 
@@ -59,21 +65,19 @@ public final class QueueStore {
     }
 
     public Optional<QueuedQuery> find(QueryId queryId) {
-        return database
-                .query(
+        return callWithTimeout(() -> database.query(
                         "SELECT query_id, query_json FROM queued_query WHERE query_id = ?",
                         StoredJson.createRowMapper("queued_query", QueuedQuery.class),
-                        queryId.value())
+                        queryId.value()))
                 .stream()
                 .findFirst();
     }
 
     public Optional<QueueOutcome> findOutcome(QueryId queryId) {
-        return database
-                .query(
+        return callWithTimeout(() -> database.query(
                         "SELECT query_id, outcome_json FROM queued_query WHERE query_id = ? AND outcome_millis IS NOT NULL",
                         StoredJson.createRowMapper("queued_query", QueueOutcome.class),
-                        queryId.value())
+                        queryId.value()))
                 .stream()
                 .findFirst();
     }
@@ -99,8 +103,8 @@ public final class QueueStore {
 
     /** Like {@link #setOutcome}, and atomically adds {@code summary} to the history, since no cluster lists the query. */
     boolean setFailure(QuerySummary summary, QueueOutcome outcome) {
-        return database.updateWithDependent(
-                createOutcomeUpdate(summary.queryId(), outcome), HistoryStore.createInsert(database, summary));
+        return callWithTimeout(() -> database.updateWithDependent(
+                createOutcomeUpdate(summary.queryId(), outcome), HistoryStore.createInsert(database, summary)));
     }
 
     private static Database.Update createOutcomeUpdate(QueryId queryId, QueueOutcome outcome) {
@@ -109,55 +113,19 @@ public final class QueueStore {
                 List.of(System.currentTimeMillis(), StoredJson.encode(outcome), queryId.value()));
     }
 
-    /** Records that a client has polled the query, which proves that it is not the duplicate of a repeated POST. */
-    void requestStart(QueryId queryId) {
-        database.update(
-                "UPDATE queued_query SET start_state = 'PENDING' WHERE query_id = ? AND start_state IS NULL",
-                queryId.value());
-    }
-
-    boolean isStartRequested(QueryId queryId) {
-        return !database.query(
-                        "SELECT 1 FROM queued_query WHERE query_id = ? AND start_state = 'PENDING'",
-                        _ -> true,
-                        queryId.value())
-                .isEmpty();
-    }
-
-    /** Returns the queries that have an outcome and a request to start that is not complete. */
-    List<QueryId> listPendingStarts() {
-        return database.query(
-                "SELECT query_id FROM queued_query WHERE start_state = 'PENDING' AND outcome_millis IS NOT NULL",
-                row -> new QueryId(row.getString(1)));
-    }
-
-    /** If the store has been restored or copied since the last call, passes each query that would start without its client to {@code action}. */
-    void forEachRestoredStart(Consumer<QueryId> action) {
-        Optional<String> identity = database.findIdentity();
-        List<String> recorded = database.query(
-                "SELECT identity_text FROM store_identity WHERE identity_text IS NOT NULL", row -> row.getString(1));
-        // A repair replaces the file, and leaves the table empty unless the replica is a copy.
-        if (identity.isEmpty() || recorded.contains(identity.get()) || !identity.equals(database.findIdentity())) {
-            return;
-        }
-        if (!recorded.isEmpty()) {
-            database.query(
-                            "SELECT query_id FROM queued_query WHERE start_state = 'PENDING' AND outcome_millis IS NULL",
-                            row -> new QueryId(row.getString(1)))
-                    .forEach(action);
-        }
-        database.updateWithDependent(
-                new Database.Update("INSERT INTO store_identity VALUES (?)", List.of(identity.get())),
-                new Database.Update("DELETE FROM store_identity WHERE identity_text <> ?", List.of(identity.get())));
-    }
-
-    void completeStart(QueryId queryId) {
-        database.update("UPDATE queued_query SET start_state = 'COMPLETE' WHERE query_id = ?", queryId.value());
-    }
-
     public void deleteResolvedBefore(long epochMillis) {
-        database.update(
-                "DELETE FROM queued_query WHERE outcome_millis < ? AND (start_state IS NULL OR start_state <> 'PENDING')",
-                epochMillis);
+        database.update("DELETE FROM queued_query WHERE outcome_millis < ?", epochMillis);
+    }
+
+    private static <T> T callWithTimeout(Callable<T> operation) {
+        try {
+            return Deadline.after(REQUEST_TIMEOUT)
+                    .awaitResult(operation)
+                    .orElseThrow(() -> new StoreUnavailableException(new TimeoutException(
+                            "It has not answered within %d s".formatted(REQUEST_TIMEOUT.toSeconds()))));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StoreUnavailableException(e);
+        }
     }
 }

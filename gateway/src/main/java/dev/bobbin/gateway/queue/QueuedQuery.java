@@ -46,26 +46,19 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
     }
 
     QueuedQueryHandle createHandle(StatementRoute route) {
-        boolean detachedSession = SessionProperties.getValue(statement.session(), SessionProperties.DETACHED);
         return new QueuedQueryHandle(
                 queryId,
                 slug,
                 statement.baseUri(),
                 route,
                 QuerySummary.ofQueued(queryId, statement.session(), statement.sql(), null),
-                SessionProperties.getMaxRunTime(statement.session()),
-                detachedSession
-                        && statement.headers().stream()
-                                .noneMatch(header -> header.name().equals(ProtocolHeaders.SUBMIT_ONLY)),
-                detachedSession);
+                SessionProperties.getMaxRunTime(statement.session()));
     }
 
-    /** A restored store can dispatch a detached statement again, so its ID is its default idempotency key. */
+    /** A detached statement's ID is its default idempotency key, in case a client replays its old URL after a restore of the store. */
     ClientStatement createClusterStatement() {
-        ClientStatement conditional = statement
-                .withHeader(ProtocolHeaders.UNLESS_TOMBSTONE, String.join(",", TombstoneKeys.listKeys(this)))
-                .withHeader(
-                        ProtocolHeaders.CANCELLATION_KEYS, String.join(",", TombstoneKeys.listCancellationKeys(this)));
+        ClientStatement conditional = statement.withHeader(
+                ProtocolHeaders.CANCELLATION_KEYS, String.join(",", QueueCancellation.listKeys(this)));
         return SessionProperties.getValue(statement.session(), SessionProperties.DETACHED)
                         && SessionProperties.getValue(statement.session(), SessionProperties.IDEMPOTENCY_KEY)
                                 .isEmpty()

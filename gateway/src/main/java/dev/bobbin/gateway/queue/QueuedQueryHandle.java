@@ -12,19 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link QueuedQuery} that a gateway keeps in its heap. The text and the headers stay in the store.
- *
- * @param detached whether the query must start without its client, once that has polled it; {@code submit_query} needs its client
- * @param startsOnAttach whether its session is detached, as for {@code submit_query} too, so that {@code attach_query} can start it
  */
 public record QueuedQueryHandle(
-        QueryId queryId,
-        String slug,
-        String baseUri,
-        StatementRoute route,
-        QuerySummary summary,
-        Duration maxRunTime,
-        boolean detached,
-        boolean startsOnAttach) {
+        QueryId queryId, String slug, String baseUri, StatementRoute route, QuerySummary summary, Duration maxRunTime) {
     public String getUser() {
         return route.user();
     }
@@ -43,8 +33,8 @@ public record QueuedQueryHandle(
     }
 
     /** Returns the URL that the client that submitted the query polls. */
-    String getPollUri() {
-        return baseUri + StatementResponse.STATEMENT_PATH + "/queued/" + queryId + "/" + slug;
+    String getPollUri(String receipt) {
+        return baseUri + StatementResponse.STATEMENT_PATH + "/queued/" + queryId + "/" + slug + receipt;
     }
 
     StatementResponse createWaitResponse(String waitReason) {

@@ -8,7 +8,6 @@ import io.trino.sql.tree.CallArgument;
 import io.trino.sql.tree.Literal;
 import io.trino.sql.tree.NullLiteral;
 import io.trino.sql.tree.QualifiedName;
-import io.trino.sql.tree.StringLiteral;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -40,7 +39,8 @@ public final class KillCallValidator {
                         StandardErrorCode.INVALID_ARGUMENTS, "The procedure takes the arguments " + PARAMETER_NAMES);
             }
             if (bound.getValue(argument) instanceof Literal value
-                    && !(value instanceof StringLiteral || value instanceof NullLiteral)) {
+                    && !(value instanceof NullLiteral)
+                    && RuntimeProcedure.findText(value).isEmpty()) {
                 throw new BobbinException(
                         StandardErrorCode.TYPE_MISMATCH, "The argument %s must be a varchar".formatted(name));
             }

@@ -6,6 +6,7 @@ import io.trino.sql.tree.CallArgument;
 import io.trino.sql.tree.Execute;
 import io.trino.sql.tree.ExecuteImmediate;
 import io.trino.sql.tree.Expression;
+import io.trino.sql.tree.GenericLiteral;
 import io.trino.sql.tree.Literal;
 import io.trino.sql.tree.Parameter;
 import io.trino.sql.tree.Statement;
@@ -49,9 +50,17 @@ public enum RuntimeProcedure {
 
     /** Returns empty unless {@code sql} calls this procedure, directly or prepared, and the first argument is a string literal. */
     public Optional<String> findArgument(String sql, Map<String, String> preparedStatements) {
-        return findExpression(sql, preparedStatements)
-                .flatMap(value ->
-                        value instanceof StringLiteral literal ? Optional.of(literal.getValue()) : Optional.empty());
+        return findExpression(sql, preparedStatements).flatMap(RuntimeProcedure::findText);
+    }
+
+    /** Returns the value of {@code 'text'} or {@code VARCHAR 'text'}. */
+    static Optional<String> findText(Expression value) {
+        return switch (value) {
+            case StringLiteral literal -> Optional.of(literal.getValue());
+            case GenericLiteral literal
+            when literal.getType().equalsIgnoreCase("varchar") -> Optional.of(literal.getValue());
+            default -> Optional.empty();
+        };
     }
 
     /** Returns whether {@code sql} calls this procedure with a first argument that only a cluster can evaluate. */

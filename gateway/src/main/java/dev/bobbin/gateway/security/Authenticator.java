@@ -3,13 +3,8 @@ package dev.bobbin.gateway.security;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Splitter;
 import com.google.common.base.Utf8;
-import com.google.common.hash.HashCode;
-import com.google.common.hash.HashFunction;
-import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
@@ -22,10 +17,8 @@ import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.protocol.ProtocolHeaders;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
@@ -36,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class Authenticator {
     private static final String BASIC = "Basic ";
     private static final String BEARER = "Bearer ";
-    private static final int MAX_RECENT_CREDENTIAL_COUNT = 10_000;
     /** A user name travels in a header, which must not change it. */
     private static final Pattern USER_NAME = Pattern.compile("[!-~]([ -~]{0,254}[!-~])?");
 
@@ -44,14 +36,7 @@ public final class Authenticator {
     private final @Nullable ReloadingFile<JwtVerifier> tokens;
     private final UserRoles roles;
 
-    /** The users of the credentials in recent polls, which a changed password or signing key no longer verifies. */
-    private final Cache<HashCode, String> recentUsers = Caffeine.newBuilder()
-            .maximumSize(MAX_RECENT_CREDENTIAL_COUNT)
-            .expireAfterAccess(Duration.ofMinutes(15))
-            .build();
-
-    private final HashFunction cacheKeyFunction =
-            Hashing.hmacSha256(UUID.randomUUID().toString().getBytes(UTF_8));
+    private final CredentialReceipts receipts;
 
     /** @throws ConfigurationException if the configuration would expose the deployment */
     public Authenticator(Configuration configuration) {
@@ -71,6 +56,8 @@ public final class Authenticator {
                                 configuration.get(GatewayConfig.JWT_AUDIENCE)));
         roles = UserRoles.from(configuration);
         checkExposure(configuration);
+        receipts = new CredentialReceipts(
+                configuration.find(SecurityConfig.SHARED_SECRET).orElse(""));
     }
 
     /** Returns the rights of a user whose name has been verified. */
@@ -116,17 +103,20 @@ public final class Authenticator {
     /** Like {@link #authenticate}, but also identifies a client whose credentials have expired or were revoked while it polled. */
     public PollingClient identifyPollingClient(HttpCall call) throws InterruptedException {
         if (!isEnabled()) {
-            return new PollingClient(authenticate(call), false);
+            return new PollingClient(authenticate(call), false, "");
         }
         String authorization = getAuthorization(call);
-        HashCode cacheKey = cacheKeyFunction.hashString(authorization, UTF_8);
         Optional<String> validUser = findValidUser(call);
-        validUser.ifPresent(user -> recentUsers.put(cacheKey, user));
         String user = validUser
-                .or(() -> Optional.ofNullable(recentUsers.getIfPresent(cacheKey)))
+                .or(() -> receipts.verifyReceipt(call.getPathParameter("slug"), authorization))
                 .or(() -> verifyToken(authorization, JwtVerifier::verifyExpired).filter(USER_NAME.asMatchPredicate()))
                 .orElseThrow(() -> createRefusal(call));
-        return new PollingClient(getPrincipal(user), validUser.isEmpty());
+        return new PollingClient(getPrincipal(user), validUser.isEmpty(), createReceipt(call, user));
+    }
+
+    /** Returns the {@link PollingClient#receipt} for the credentials of {@code call}, which have identified {@code user}. */
+    public String createReceipt(HttpCall call, String user) {
+        return isEnabled() ? receipts.createReceipt(user, getAuthorization(call)) : "";
     }
 
     /** Returns the exception with status 401 for a request without valid credentials. */

@@ -31,7 +31,7 @@ import org.sqlite.SQLiteException;
 /** The store's connection pool. It connects and migrates on first use, so a gateway starts while the store is down. */
 public final class Database implements AutoCloseable {
     /** The highest migration. It is also the version of the records in the JSON columns. */
-    public static final int SCHEMA_VERSION = 6;
+    public static final int SCHEMA_VERSION = 7;
 
     private static final int POOL_SIZE = 8;
     private static final long CONNECTION_TIMEOUT_MILLIS = 2000;
@@ -126,14 +126,6 @@ public final class Database implements AutoCloseable {
     /** Returns the collation that orders ASCII text as {@link String#compareTo} does. */
     public String getBinaryCollation() {
         return isEmbedded(url) ? "BINARY" : "\"C\"";
-    }
-
-    /** Returns a value that differs in a copy of the store: its file's creation time, or the OID of its queue's table. */
-    public Optional<String> findIdentity() {
-        return isEmbedded(url)
-                ? EmbeddedStore.findCreationTime(EmbeddedStore.parseUrl(url))
-                : query("SELECT to_regclass('queued_query')::oid", row -> String.valueOf(row.getLong(1))).stream()
-                        .findFirst();
     }
 
     private static boolean isEmbedded(String url) {

@@ -8,17 +8,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Stream;
 import org.flywaydb.core.api.FlywayException;
@@ -117,27 +113,6 @@ public final class EmbeddedStore {
         } catch (IOException | SQLException | FlywayException e) {
             LOG.error("Cannot repair {}; the store is down until the file is restored or moved away", file, e);
         }
-    }
-
-    /** Returns empty if the file system does not record it. Java then reports the modification time in its place. */
-    static Optional<String> findCreationTime(Path file) {
-        try {
-            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-            return !attributes.creationTime().equals(attributes.lastModifiedTime())
-                            || hasCreationTimes(file.resolveSibling("creation-time.probe"))
-                    ? Optional.of(attributes.creationTime().toString())
-                    : Optional.empty();
-        } catch (IOException e) {
-            throw new StoreUnavailableException(e);
-        }
-    }
-
-    /** Setting a file's time opens and closes it, which releases SQLite's locks. So {@code probeFile} must not be a database. */
-    private static boolean hasCreationTimes(Path probeFile) throws IOException {
-        FileTime pastTime = FileTime.from(Instant.EPOCH.plusSeconds(1));
-        Files.setLastModifiedTime(Files.write(probeFile, new byte[0]), pastTime);
-        BasicFileAttributes attributes = Files.readAttributes(probeFile, BasicFileAttributes.class);
-        return !attributes.creationTime().equals(attributes.lastModifiedTime());
     }
 
     static Path parseUrl(String url) {

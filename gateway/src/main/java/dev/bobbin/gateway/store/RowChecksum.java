@@ -34,8 +34,7 @@ final class RowChecksum extends Function {
     /** Returns the expression that computes the checksum of a file from its rows. */
     static String formatFileChecksum(Statement statement, String tablePrefix) throws SQLException {
         List<String> sums = new ArrayList<>();
-        for (String table : StoreReplica.DATA_TABLES) {
-            String name = tablePrefix + table;
+        for (String name : StoreReplica.listChecksumTables(statement, tablePrefix)) {
             sums.add("(SELECT coalesce(sum(%s), 0) FROM %s)".formatted(formatRowChecksum(statement, name, name), name));
         }
         return String.join(" + ", sums);

@@ -7,6 +7,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,8 +17,9 @@ import java.util.Optional;
  *     undamaged store never has the lower count.
  * @param checksumValid whether the rows of those tables match the {@link RowChecksum} that their writes have left,
  *     and their indexes
+ * @param outdated whether the file has the tables of an earlier schema version
  */
-record StoreFileState(long writeCount, boolean checksumValid) {
+record StoreFileState(long writeCount, boolean checksumValid, boolean outdated) {
     /** Returns empty if {@code file} is missing or has no write counter, like the stores of releases 0.1.0 and 0.2.0. */
     static Optional<StoreFileState> readFile(Path file, String tablePrefix) throws SQLException {
         if (Files.notExists(file)) {
@@ -33,11 +35,12 @@ record StoreFileState(long writeCount, boolean checksumValid) {
             }
             RowChecksum.registerFunction(connection);
             long problemCount = 0;
-            for (String table : StoreReplica.DATA_TABLES) {
+            List<String> tables = StoreReplica.listChecksumTables(statement, tablePrefix);
+            for (String table : tables) {
                 problemCount += queryLong(
                         statement,
                         "SELECT count(*) FROM pragma_integrity_check('%s') WHERE integrity_check <> 'ok'"
-                                .formatted(tablePrefix + table));
+                                .formatted(table));
             }
             return Optional.of(new StoreFileState(
                     queryLong(statement, "SELECT max(write_count) FROM " + counterTable),
@@ -45,7 +48,8 @@ record StoreFileState(long writeCount, boolean checksumValid) {
                             && queryLong(statement, "SELECT max(checksum) FROM " + counterTable)
                                     == queryLong(
                                             statement,
-                                            "SELECT " + RowChecksum.formatFileChecksum(statement, tablePrefix))));
+                                            "SELECT " + RowChecksum.formatFileChecksum(statement, tablePrefix)),
+                    tables.size() != StoreReplica.DATA_TABLES.size()));
         }
     }
 

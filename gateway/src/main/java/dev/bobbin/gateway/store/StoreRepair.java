@@ -72,13 +72,14 @@ final class StoreRepair {
         }
     }
 
-    /** Returns whether the store has a replica, and one of them has lost writes or has a damaged row. Writes may go on meanwhile. */
+    /** Returns whether the store has a replica, and one of them has lost writes, a damaged row or an old schema. Writes may go on meanwhile. */
     boolean needsRepair() throws SQLException {
         Path replicaFile = StoreReplica.getFile(storeFile);
         // The replica commits last, so reading it first never finds it ahead of an undamaged store.
         Optional<StoreFileState> replica = StoreFileState.readFile(replicaFile, StoreReplica.TABLE_PREFIX);
         return replica.isPresent()
                 && (!replica.get().checksumValid()
+                        || replica.get().outdated()
                         || StoreFileState.readFile(storeFile, "")
                                 .map(replica.get()::supersedes)
                                 .orElse(true));
@@ -147,6 +148,8 @@ final class StoreRepair {
         if (!hasValidChecksum(storeFile)) {
             archiveReplica();
         }
+        // Gateways that share the file have not prepared it, and a replica must have the columns of its store.
+        migrateFile(storeFile);
         deleteDatabase(StoreReplica.getFile(storeFile));
         StoreReplica.synchronize(storeFile);
     }
@@ -176,6 +179,11 @@ final class StoreRepair {
         }
     }
 
+    private static void migrateFile(Path file) {
+        String url = EmbeddedStore.formatUrl(file);
+        Database.configureMigrations(url).dataSource(url, "", "").load().migrate();
+    }
+
     private void rebuildStore() throws IOException, SQLException {
         if (Files.notExists(StoreReplica.getFile(storeFile))) {
             throw new IOException("The store has no " + StoreReplica.FILE_NAME);
@@ -184,7 +192,7 @@ final class StoreRepair {
         String url = EmbeddedStore.formatUrl(file);
         deleteDatabase(file);
         EmbeddedStore.initializeFile(file);
-        Database.configureMigrations(url).dataSource(url, "", "").load().migrate();
+        migrateFile(file);
         try (Connection target = DriverManager.getConnection(url);
                 Statement statement = target.createStatement()) {
             // With a rollback journal, a commit leaves every row in the one file that is renamed.

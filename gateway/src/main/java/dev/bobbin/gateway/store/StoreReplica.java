@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.store;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,16 +26,11 @@ final class StoreReplica {
     /** Has one row, with the write count and the checksum. Only an embedded store has this table, so no migration creates it. */
     static final String COUNTER_TABLE = "write_counter";
 
-    static final List<String> DATA_TABLES = List.of(
-            "cluster_definition",
-            "routing_rules",
-            "queued_query",
-            "pending_cancellation",
-            "pending_start",
-            "gateway_registration");
+    static final List<String> DATA_TABLES =
+            List.of("cluster_definition", "routing_rules", "queued_query", "pending_cancellation");
 
-    /** Has the creation time of the replica's own file, which a copy does not inherit. */
-    private static final String IDENTITY_TABLE = "replica_identity";
+    /** Schema version 6 also replicated these, so they count in the checksum of a file that is not migrated yet. */
+    private static final List<String> DROPPED_TABLES = List.of("pending_start", "gateway_registration");
 
     private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
     private static final List<String> TABLES =
@@ -66,11 +62,9 @@ final class StoreReplica {
             for (String column : List.of("query_id", "outcome_millis")) {
                 statement.execute("CREATE INDEX replica.replica_%1$s ON replica_queued_query (%1$s)".formatted(column));
             }
-            statement.execute(
-                    "CREATE INDEX replica.replica_start ON replica_queued_query (outcome_millis) WHERE start_state = 'PENDING'");
-            statement.execute("DROP TABLE IF EXISTS replica." + IDENTITY_TABLE);
-            statement.execute("CREATE TABLE replica.%s AS SELECT '%s' AS identity_text"
-                    .formatted(IDENTITY_TABLE, getIdentity(storeFile)));
+            for (String table : Iterables.concat(DROPPED_TABLES, List.of("identity"))) {
+                statement.execute("DROP TABLE IF EXISTS replica.replica_" + table);
+            }
             statement.execute("COMMIT");
         }
     }
@@ -138,22 +132,25 @@ final class StoreReplica {
             createCounterIfAbsent(statement);
             for (String table : TABLES) {
                 List<String> columns = listColumns(statement, "replica_" + table);
-                columns.remove("source_rowid");
+                // The replica may be of an earlier schema version.
+                columns.retainAll(listColumns(statement, table));
                 statement.execute("DELETE FROM " + table);
                 statement.execute("INSERT INTO %1$s (%2$s) SELECT %2$s FROM replica_%1$s"
                         .formatted(table, String.join(", ", columns)));
-            }
-            if (!listColumns(statement, IDENTITY_TABLE).isEmpty()
-                    && !queryStrings(statement, "SELECT identity_text FROM " + IDENTITY_TABLE)
-                            .contains(getIdentity(storeFile))) {
-                statement.execute("INSERT INTO store_identity VALUES ('restored')");
             }
             statement.execute("DETACH replica");
         }
     }
 
-    private static String getIdentity(Path storeFile) {
-        return EmbeddedStore.findCreationTime(getFile(storeFile)).orElse("");
+    /** Returns the names of the tables that the checksum of a store or a replica covers. */
+    static List<String> listChecksumTables(Statement statement, String tablePrefix) throws SQLException {
+        List<String> tables = new ArrayList<>(DATA_TABLES);
+        for (String table : DROPPED_TABLES) {
+            if (!listColumns(statement, tablePrefix + table).isEmpty()) {
+                tables.add(table);
+            }
+        }
+        return tables.stream().map(table -> tablePrefix + table).toList();
     }
 
     private static void createCounterIfAbsent(Statement statement) throws SQLException {

@@ -8,8 +8,8 @@ const REQUEST_TIMEOUT_MILLIS = 60_000;
 /** @type {number | undefined} */
 let refreshEpochMillis;
 
-/** A response with an error status. After any other error, the request may have taken effect. */
-export class StatusError extends Error {}
+/** A refusal, with a status below 500. After any other error, the request may have taken effect. */
+export class RefusalError extends Error {}
 
 /**
  * @param {string} method
@@ -21,7 +21,10 @@ export async function sendRequest(method, path) {
     method,
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
-  if (!response.ok) throw new StatusError(`${response.status}: ${await response.text()}`);
+  if (!response.ok) {
+    const message = `${response.status}: ${await response.text()}`;
+    throw response.status < 500 ? new RefusalError(message) : new Error(message);
+  }
   return response;
 }
 

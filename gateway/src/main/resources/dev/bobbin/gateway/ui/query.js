@@ -1,4 +1,4 @@
-import { StatusError, fetchJson, refreshPeriodically, sendRequest } from "./api.js";
+import { RefusalError, fetchJson, refreshPeriodically, sendRequest } from "./api.js";
 import { createBadge, createElement, createFacts, createTable, getElement, setText, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatState, formatTime, hasEnded } from "./format.js";
 import { createStageGraph } from "./stage-graph.js";
@@ -178,7 +178,7 @@ getElement("cancel").onclick = () => {
   sendRequest("POST", `${queryPath}/cancel`).then(
     () => showCancelProblem(undefined),
     (error) => {
-      const outcome = error instanceof StatusError ? "The query was not canceled" : "The cancel was not confirmed";
+      const outcome = error instanceof RefusalError ? "The query was not canceled" : "The cancel was not confirmed";
       showCancelProblem(`${outcome}. ${error.message}`);
     },
   );

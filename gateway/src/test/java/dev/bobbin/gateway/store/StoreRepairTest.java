@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -341,31 +340,6 @@ class StoreRepairTest {
         try (Database database = openDatabase()) {
             assertHasAcknowledgedRows(database);
         }
-    }
-
-    @Test
-    void marksARebuiltStoreOnlyIfItsReplicaIsACopy(@TempDir Path backup) throws IOException {
-        copyFiles(directory, backup, StoreReplica.FILE_NAME);
-        Files.delete(directory.resolve(EmbeddedStore.FILE_NAME));
-        try (Database database = openDatabase()) {
-            assertThat(queryStrings(database, "SELECT identity_text FROM store_identity"))
-                    .isEmpty();
-        }
-        directory = backup;
-        try (Database database = openDatabase()) {
-            assertThat(queryStrings(database, "SELECT identity_text FROM store_identity"))
-                    .containsExactly("restored");
-        }
-    }
-
-    /** Setting the time would open and close the file, which releases SQLite's locks. */
-    @Test
-    void findsTheCreationTimeWithoutModifyingTheFile() throws IOException {
-        Path file = directory.resolve(EmbeddedStore.FILE_NAME);
-        FileTime creationTime = (FileTime) Files.getAttribute(file, "creationTime");
-        Files.setLastModifiedTime(file, creationTime);
-        var _ = EmbeddedStore.findCreationTime(file);
-        assertThat(Files.getLastModifiedTime(file)).isEqualTo(creationTime);
     }
 
     @Test

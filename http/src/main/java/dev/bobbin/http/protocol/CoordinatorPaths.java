@@ -4,8 +4,11 @@ package dev.bobbin.http.protocol;
 public final class CoordinatorPaths {
     public static final String CLUSTER = "/v1/cluster";
     public static final String CLUSTER_DRAIN = CLUSTER + "/drain";
-    /** A POST adds the keys in its JSON array; see {@link ProtocolHeaders#UNLESS_TOMBSTONE}. */
+    /** A POST logs the keys in its JSON array, and returns the IDs of the queries that have one; see {@link ProtocolHeaders#CANCELLATION_KEYS}. */
     public static final String TOMBSTONES = CLUSTER + "/tombstones";
+
+    /** A POST counts as a request of every query's client. */
+    public static final String CLIENT_HEARTBEAT = CLUSTER + "/client-heartbeat";
 
     public static final String QUERIES = "/v1/query";
     public static final String NODES = "/v1/node";

@@ -31,17 +31,21 @@ public final class ProtocolHeaders {
     public static final String REQUIRED_OWNER = "X-Bobbin-Required-Owner";
     /** In a poll: its credentials are no longer valid, so it must not start the query. */
     public static final String CREDENTIALS_EXPIRED = "X-Bobbin-Credentials-Expired";
-    /** In a POST: the time that the statement has waited in the gateway, which also renews the cluster's commit lease. */
+    /** In a POST: the time that the statement has waited in the gateway. */
     public static final String GATEWAY_WAIT_MILLIS = "X-Bobbin-Gateway-Wait-Millis";
     /** In a POST: the client is sent the ID of the started query instead of its result. */
     public static final String SUBMIT_ONLY = "X-Bobbin-Submit-Only";
     /** In a POST: the gateway may have missed a drain, so a draining cluster answers with status 409. */
     public static final String UNLESS_DRAINING = "X-Bobbin-Unless-Draining";
-    /** In a POST: a list of keys. A cluster that has the tombstone of one answers with status 410 and that key. */
-    public static final String UNLESS_TOMBSTONE = "X-Bobbin-Unless-Tombstone";
 
-    /** In a POST: a list of keys. The cluster cancels the query when it gets the tombstone of one. */
+    /**
+     * In a POST: the keys of a statement that has waited in the gateways' queue. The cluster registers one query for them, and cancels it
+     * when it has the tombstone of one.
+     */
     public static final String CANCELLATION_KEYS = "X-Bobbin-Cancellation-Keys";
+
+    /** In a POST or a poll: text to append to the slug of {@code nextUri}. The gateway removes it from the next request. */
+    public static final String SLUG_SUFFIX = "X-Bobbin-Slug-Suffix";
 
     /** In the response to a POST: the ID of the registered query. It is absent if the query was refused. */
     public static final String QUERY_ID = "X-Bobbin-Query-Id";

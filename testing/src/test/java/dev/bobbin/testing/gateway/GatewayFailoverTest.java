@@ -5,9 +5,7 @@ import static dev.bobbin.testing.gateway.RawClient.getId;
 import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.core.config.Configuration;
-import dev.bobbin.gateway.store.EmbeddedStore;
-import dev.bobbin.http.protocol.CommitLeaseToken;
+import dev.bobbin.core.thread.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -16,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** What a client sees while a cluster changes its leader or a gateway restarts. */
@@ -60,18 +60,17 @@ class GatewayFailoverTest {
         JsonNode attachment = client.post("CALL system.runtime.attach_query('" + getId(attached) + "')");
         JsonNode detached =
                 client.withHeader("X-Trino-Session", "detached=true").post("wait");
-        JsonNode silent = client.post("wait");
         cluster.setLeader(ScriptedCluster.NO_LEADER);
         client.poll(polled);
         client.poll(attachment);
         assertThat(client.getStatus("HEAD", getNextPath(detached))).isEqualTo(200);
         deployment.stopGateway("gateway");
+        cluster.queries.values().forEach(query -> query.heartbeatReceived = false);
         cluster.setLeader(1);
         deployment.startGateway("gateway");
 
         Await.until(() -> Stream.of(polled, attached, detached)
                 .allMatch(response -> deployment.getQuery(response).heartbeatReceived));
-        assertThat(deployment.getQuery(silent).heartbeatReceived).isFalse();
         assertThat(cluster.countStarted()).isZero();
     }
 
@@ -98,33 +97,41 @@ class GatewayFailoverTest {
         start(Map.of());
         JsonNode running = client.poll(client.post("wait"));
         cluster.setLeader(ScriptedCluster.NO_LEADER);
-        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);
+        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(503);
         cluster.setLeader(1);
         assertThat(getErrorName(client.finish(running))).isEqualTo("USER_CANCELED");
     }
 
     @Test
-    void heldPollDoesNotOvertakeAcknowledgedCancellation() {
+    void heldPollDoesNotOvertakeACancellation() {
         start(Map.of());
         JsonNode registered = client.post("pages 1");
         cluster.setLeader(ScriptedCluster.NO_LEADER);
         CompletableFuture<JsonNode> outcome =
                 CompletableFuture.supplyAsync(() -> client.finish(registered), Thread::startVirtualThread);
-        assertThat(client.getStatus("DELETE", getNextPath(registered))).isEqualTo(204);
+        assertThat(client.getStatus("DELETE", getNextPath(registered))).isEqualTo(503);
         cluster.setLeader(1);
         assertThat(getErrorName(outcome.join())).isEqualTo("USER_CANCELED");
     }
 
-    @Test
-    void deliversCancellationAfterGatewayRestart() {
+    @ParameterizedTest
+    @CsvSource({
+        "DELETE, '', USER_CANCELED",
+        "DELETE, /api/v1/queries/ID, ADMINISTRATIVELY_KILLED",
+        "POST, /api/v1/queries/ID/cancel, USER_CANCELED"
+    })
+    void deliversCancellationAfterGatewayRestart(String method, String apiPath, String expectedErrorName) {
         start(Map.of());
         JsonNode running = client.poll(client.post("wait"));
+        String path = apiPath.isEmpty() ? getNextPath(running) : apiPath.replace("ID", getId(running));
         cluster.setLeader(ScriptedCluster.NO_LEADER);
-        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);
+        assertThat(client.getStatus(method, path)).isEqualTo(503);
+
         deployment.stopGateway("gateway");
         client = deployment.startGateway("gateway");
         cluster.setLeader(1);
-        assertThat(getErrorName(client.finish(running))).isEqualTo("USER_CANCELED");
+
+        assertThat(getErrorName(client.finish(running))).isEqualTo(expectedErrorName);
     }
 
     @Test
@@ -161,27 +168,21 @@ class GatewayFailoverTest {
         assertThat(client.getStatus("GET", "/health/ready")).isEqualTo(503);
     }
 
-    @Test
-    void anotherGatewayRenewsTheCommitLeaseOnlyAfterASavedCancellation() {
-        deployment = new ScriptedDeployment(directory, 1, Map.of());
-        deployment.properties.put(
-                "gateway.store.url", EmbeddedStore.prepare(directory.resolve("store"), Configuration.of(Map.of())));
-        cluster = deployment.clusters.getFirst();
-        client = deployment.startReadyGateway("first");
+    @ParameterizedTest
+    @CsvSource({"DELETE, ''", "DELETE, /api/v1/queries/ID", "POST, /api/v1/queries/ID/cancel"})
+    void holdsACancellationUntilALeaderHasIt(String method, String apiPath) {
+        start(Map.of("gateway.hold-time", "8s"));
         JsonNode running = client.poll(client.post("wait"));
+        String path = apiPath.isEmpty() ? getNextPath(running) : apiPath.replace("ID", getId(running));
         cluster.setLeader(ScriptedCluster.NO_LEADER);
-        long startNanos = System.nanoTime();
-        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(CommitLeaseToken.LEASE_DURATION);
-        deployment.stopGateway("first");
 
-        ScriptedQuery query = deployment.getQuery(running);
-        CompletableFuture<Boolean> endedAtRenewal = new CompletableFuture<>();
-        cluster.leaseListener = () -> endedAtRenewal.complete(query.end.isDone());
-        deployment.startGateway("second");
+        CompletableFuture<Integer> status =
+                CompletableFuture.supplyAsync(() -> client.getStatus(method, path), Thread::startVirtualThread);
+        assertThat(Polling.waitUntil(Duration.ofMillis(500), status::isDone)).isFalse();
         cluster.setLeader(1);
-        Await.until(endedAtRenewal::isDone);
-        assertThat(endedAtRenewal).isCompletedWithValue(true);
+
+        assertThat(status.join()).isEqualTo(204);
+        assertThat(deployment.getQuery(running).end).isDone();
     }
 
     @Test
@@ -190,7 +191,7 @@ class GatewayFailoverTest {
         JsonNode running = client.poll(client.post("wait"));
         cluster.setLeader(ScriptedCluster.NO_LEADER);
         JsonNode attachment = client.poll(client.post("CALL system.runtime.attach_query('" + getId(running) + "')"));
-        assertThat(client.getStatus("DELETE", getNextPath(attachment))).isEqualTo(204);
+        assertThat(client.getStatus("DELETE", getNextPath(attachment))).isEqualTo(503);
         cluster.setLeader(1);
         Await.until(deployment.getQuery(running).end::isDone);
         assertThat(getErrorName(client.finish(running))).isEqualTo("USER_CANCELED");
@@ -205,33 +206,19 @@ class GatewayFailoverTest {
     }
 
     @Test
-    void startsADetachedQueryWhoseOnlyPollWasHeld() {
+    void aSubmissionIsAcknowledgedOnlyOnceALeaderHasStartedIt() {
         start(Map.of());
-        JsonNode attended = client.post("wait");
-        JsonNode detached =
-                client.withHeader("X-Trino-Session", "detached=true").post("wait");
+        JsonNode submission = client.post("CALL system.runtime.submit_query('wait')");
         cluster.setLeader(ScriptedCluster.NO_LEADER);
-        client.poll(attended);
-        client.poll(detached);
-        cluster.setLeader(1);
-
-        Await.until(() -> deployment.getQuery(detached).started);
-        assertThat(deployment.getQuery(attended).started).isFalse();
-    }
-
-    @Test
-    void startsADetachedQueryWhoseOnlyPollWasHeldByARestartedGateway() {
-        start(Map.of());
-        JsonNode detached =
-                client.withHeader("X-Trino-Session", "detached=true").post("wait");
-        cluster.setLeader(ScriptedCluster.NO_LEADER);
-        // This gateway has never listed the query.
         deployment.stopGateway("gateway");
-        deployment.startGateway("gateway").poll(detached);
-        deployment.stopGateway("gateway");
-        deployment.startGateway("gateway");
-        cluster.setLeader(1);
+        client = deployment.startGateway("gateway");
 
-        Await.until(() -> deployment.getQuery(detached).started);
+        JsonNode held = client.poll(submission);
+        assertThat(held.has("data")).isFalse();
+        assertThat(held.requiredAt("/stats/state").asString()).isEqualTo("QUEUED");
+
+        cluster.setLeader(1);
+        assertThat(client.pollForRows(held).requiredAt("/data/0/0").asString()).isEqualTo(getId(submission));
+        assertThat(deployment.getQuery(submission).started).isTrue();
     }
 }

@@ -383,6 +383,7 @@ class GatewayQueueTest {
         assertThat(getNextPath(attachment)).contains("/attach/");
         client.getStatus("DELETE", getNextPath(running));
 
+        client.finish(submission);
         assertThat(client.readLastPage(attachment).required("data")).hasSize(100);
     }
 
@@ -399,18 +400,19 @@ class GatewayQueueTest {
     }
 
     @Test
-    void startsADetachedQueryOnlyIfItsClientHasPolledIt() {
+    void startsADetachedQueryOnlyIfItsClientStillPolls() {
         start(Map.of());
         client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
         client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
         RawClient detached = client.withHeader("X-Trino-Session", "detached=true");
-        detached.post("pages 1");
-        detached.poll(detached.post("pages 2"));
+        detached.poll(detached.post("pages 1"));
+        JsonNode polled = detached.poll(detached.post("pages 2"));
         deployment.stopGateway("first");
-        deployment.startReadyGateway("second").sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        RawClient other = deployment.startReadyGateway("second");
+        other.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
 
         ScriptedCluster cluster = deployment.clusters.getFirst();
-        Await.until(() -> cluster.countStarted() > 0);
+        other.finish(polled);
         assertThat(cluster.queries.values())
                 .filteredOn(query -> query.started)
                 .extracting(query -> query.sql)

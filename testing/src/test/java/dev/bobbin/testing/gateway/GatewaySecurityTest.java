@@ -34,7 +34,6 @@ import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.QueryListing;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.StatementResponse;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -43,6 +42,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
@@ -265,7 +265,7 @@ class GatewaySecurityTest {
         JsonNode ordinary = erin.post("INSERT");
         JsonNode detached = erin.withHeader("X-Trino-Session", "detached=true").post("INSERT");
         assertThat(expired.getStatus("GET", getNextPath(ordinary))).isEqualTo(401);
-        assertThat(expired.poll(detached).requiredAt("/stats/state").asString()).isEqualTo("QUEUED");
+        assertThat(expired.getStatus("GET", getNextPath(detached))).isEqualTo(401);
         assertThat(List.of(ordinary, detached)).noneMatch(response -> deployment.getQuery(response).started);
 
         erin.poll(ordinary);
@@ -291,7 +291,6 @@ class GatewaySecurityTest {
     }
 
     @Test
-    @ExpectedFailure("expired-token-on-old-cluster")
     void anExpiredTokenFollowsAPreparedAnalyzedWriteOnALegacyCluster(@TempDir Path legacyDirectory)
             throws JOSEException {
         checkLegacyExpiredPoll("EXECUTE IMMEDIATE 'EXPLAIN ANALYZE DELETE FROM t'", true, 200, legacyDirectory);
@@ -362,7 +361,6 @@ class GatewaySecurityTest {
     }
 
     @Test
-    @ExpectedFailure("token-expires-during-write")
     void aRevokedPasswordFollowsItsWriteThroughANewGateway() throws IOException {
         JsonNode running = startWriteAndRevokePassword("grace");
         int status = deployment.startGateway("new").withPassword("grace", "old").getStatus("GET", getNextPath(running));
@@ -382,7 +380,6 @@ class GatewaySecurityTest {
     }
 
     @Test
-    @ExpectedFailure("token-expires-during-write")
     void aRevokedSigningKeyFollowsItsWriteThroughANewGateway() throws IOException, JOSEException {
         RSAKey key = new RSAKeyGenerator(2048).generate();
         RawClient client = anonymous.withHeader("Authorization", "Bearer " + sign(createClaims(), key));
@@ -392,6 +389,23 @@ class GatewaySecurityTest {
         deployment.stopGateway("new");
 
         assertThat(status).isEqualTo(200);
+    }
+
+    @Test
+    void aReceiptIdentifiesOnlyItsOwnCredentialsAndUser() throws IOException {
+        String path = getNextPath(startWriteAndRevokePassword("heidi"));
+        RawClient heidi = anonymous.withPassword("heidi", "old");
+        Base64.Encoder encoder = Base64.getUrlEncoder().withoutPadding();
+        String otherUserPath = path.replace(
+                encoder.encodeToString("heidi".getBytes(UTF_8)), encoder.encodeToString("admin".getBytes(UTF_8)));
+
+        assertThat(List.of(
+                        anonymous.getStatus("GET", path),
+                        anonymous.withPassword("heidi", "other").getStatus("GET", path),
+                        heidi.getStatus("GET", otherUserPath),
+                        heidi.getStatus("GET", path.replaceFirst("~[^/]*", "~"))))
+                .containsOnly(401);
+        assertThat(heidi.getStatus("DELETE", path)).isEqualTo(204);
     }
 
     private static JsonNode startWriteAndRevokeKey(RawClient client, RSAKey key) throws IOException {

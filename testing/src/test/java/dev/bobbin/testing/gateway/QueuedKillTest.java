@@ -14,15 +14,26 @@ import tools.jackson.databind.JsonNode;
 /** No cluster sees a call of {@code kill_query} whose target waits in the gateway. */
 class QueuedKillTest {
     private static final Map<String, String> ERROR_NAMES_BY_CALL = Map.of(
-            "CALL nosuch.nosuch.kill_query('%s')", "PROCEDURE_NOT_FOUND",
-            "CALL nosuch.kill_query('%s')", "PROCEDURE_NOT_FOUND",
-            "CALL nosuch.system.runtime.kill_query('%s')", "PROCEDURE_NOT_FOUND",
-            "CALL kill_query('%s', 'a', 'b')", "INVALID_ARGUMENTS",
-            "CALL kill_query(query_id => '%s', dry_run => true)", "INVALID_ARGUMENTS",
-            "CALL kill_query('%s', query_id => 'q_c1')", "INVALID_ARGUMENTS",
-            "EXECUTE IMMEDIATE 'CALL kill_query(?, ?)' USING '%s', 1", "TYPE_MISMATCH");
+            "CALL nosuch.nosuch.kill_query('%s')",
+            "PROCEDURE_NOT_FOUND",
+            "CALL nosuch.kill_query('%s')",
+            "PROCEDURE_NOT_FOUND",
+            "CALL nosuch.system.runtime.kill_query('%s')",
+            "PROCEDURE_NOT_FOUND",
+            "CALL kill_query('%s', DATE '2027-01-01')",
+            "TYPE_MISMATCH",
+            "CALL kill_query('%s', 'a', 'b')",
+            "INVALID_ARGUMENTS",
+            "CALL kill_query(query_id => '%s', dry_run => true)",
+            "INVALID_ARGUMENTS",
+            "CALL kill_query('%s', query_id => 'q_c1')",
+            "INVALID_ARGUMENTS",
+            "EXECUTE IMMEDIATE 'CALL kill_query(?, ?)' USING '%s', 1",
+            "TYPE_MISMATCH");
     private static final List<String> VALID_CALLS = List.of(
             "CALL kill_query('%s', NULL)",
+            "CALL kill_query('%s', VARCHAR 'm')",
+            "CALL kill_query(varchar '%s')",
             "CALL RUNTIME.kill_query(MESSAGE => 'a' || 'b', query_id => '%s')",
             "EXECUTE IMMEDIATE 'CALL system.runtime.kill_query(?, ?)' USING '%s', 'a'");
 

@@ -18,16 +18,17 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.http.protocol.CommitLeaseToken;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -48,13 +49,10 @@ final class ScriptedCluster implements AutoCloseable {
     final Map<String, ScriptedQuery> queriesByCancellationKey = new ConcurrentHashMap<>();
     final AtomicInteger misroutedCount = new AtomicInteger();
     final Map<QueryId, Long> gatewayWaitsMillis = Collections.synchronizedMap(new HashMap<>());
-    /** Runs when a gateway renews the commit lease with a token of the present term. */
-    volatile Runnable leaseListener = () -> {};
+    ;
 
     volatile Failure refusal;
     volatile boolean draining;
-    /** False for a cluster that loses its tombstones, as one that is emptied does. */
-    volatile boolean keepsTombstones = true;
 
     volatile int threadCount = 8;
     volatile List<NodeStatus> nodes = List.of();
@@ -97,6 +95,27 @@ final class ScriptedCluster implements AutoCloseable {
     /** Makes a coordinator accept requests and never answer them. */
     void pause(int index) {
         pausedIndex = index;
+    }
+
+    /** Forgets every query and tombstone, as a cluster does whose data directories are emptied. */
+    void clearLog() {
+        queries.clear();
+        queriesByCancellationKey.clear();
+        tombstones.clear();
+    }
+
+    private List<ScriptedQuery> findByCancellationKeys(Collection<String> keys) {
+        return keys.stream()
+                .map(queriesByCancellationKey::get)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
+    private void cancelTombstonedQueries() {
+        findByCancellationKeys(tombstones)
+                .forEach(query ->
+                        query.finish(Optional.of(Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled"))));
     }
 
     long countStarted() {
@@ -144,6 +163,10 @@ final class ScriptedCluster implements AutoCloseable {
                 if (failure != null) {
                     return failedFuture(new BobbinException(failure, null));
                 }
+                List<ScriptedQuery> registered = findByCancellationKeys(cancellationKeys);
+                if (!registered.isEmpty()) {
+                    return completedFuture(registered.getFirst().getStatus());
+                }
                 ScriptedQuery query = new ScriptedQuery(
                         new QueryId("20270107_120000_%05d_%s".formatted(queryCount.incrementAndGet(), id)),
                         sql,
@@ -151,17 +174,8 @@ final class ScriptedCluster implements AutoCloseable {
                 gatewayWaitsMillis.put(query.id, gatewayWaitMillis);
                 queries.put(query.id, query);
                 cancellationKeys.forEach(key -> queriesByCancellationKey.put(key, query));
+                cancelTombstonedQueries();
                 return completedFuture(query.getStatus());
-            });
-        }
-
-        @Override
-        public CompletableFuture<CommitLeaseToken> renewCommitLease(CommitLeaseToken token) {
-            return callLeader(() -> {
-                if (token.term() == term) {
-                    leaseListener.run();
-                }
-                return completedFuture(new CommitLeaseToken(term, 0));
             });
         }
 
@@ -283,19 +297,14 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Void> addTombstones(List<String> keys) {
+        public CompletableFuture<List<QueryId>> addTombstones(List<String> keys) {
             return callLeader(() -> {
-                if (keepsTombstones) {
-                    tombstones.addAll(keys);
-                }
-                return completedFuture(null);
+                tombstones.addAll(keys);
+                cancelTombstonedQueries();
+                return completedFuture(findByCancellationKeys(keys).stream()
+                        .map(query -> query.id)
+                        .toList());
             });
-        }
-
-        @Override
-        public CompletableFuture<Optional<String>> findTombstone(List<String> keys) {
-            return callLeader(() ->
-                    completedFuture(keys.stream().filter(tombstones::contains).findFirst()));
         }
 
         @Override

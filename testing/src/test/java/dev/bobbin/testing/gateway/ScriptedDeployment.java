@@ -6,7 +6,6 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.net.LoopbackPorts;
 import dev.bobbin.gateway.GatewayNode;
-import dev.bobbin.http.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -61,14 +60,6 @@ final class ScriptedDeployment implements AutoCloseable {
         RawClient client = startGateway(name);
         Await.until(() -> client.getJson("/api/v1/clusters").valueStream().allMatch(cluster -> cluster.has("leader")));
         return client;
-    }
-
-    /** Waits until the gateway may renew commit leases without the store, and returns the file that says so. */
-    Path awaitCancellationCopy(String gatewayName) {
-        Path copyFile = directory.resolve(gatewayName).resolve("cancellations-v1.json");
-        Await.until(() -> Files.exists(copyFile)
-                && Json.MAPPER.readTree(copyFile).required("expiryMillis").asLong() > 0);
-        return copyFile;
     }
 
     void stopGateway(String name) {

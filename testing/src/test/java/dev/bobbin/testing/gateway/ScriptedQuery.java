@@ -61,6 +61,9 @@ final class ScriptedQuery {
     }
 
     synchronized void start() {
+        if (end.isDone()) {
+            return;
+        }
         if (!started) {
             startEpochMillis = System.currentTimeMillis();
         }

@@ -9,10 +9,12 @@ import dev.bobbin.testing.process.PostgresServer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +39,7 @@ class SharedPostgresStoreIT {
 
     /** Without a socket timeout, a locked table stands for a store that is slow and never fails. */
     @Test
-    void aBlockedStoreDelaysNeitherTheCommitLeaseNorTheResponseToAPost(@TempDir Path directory) throws Exception {
+    void aBlockedStoreLeavesNoRequestUnanswered(@TempDir Path directory) throws Exception {
         try (PostgresServer postgres = new PostgresServer(directory);
                 ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of());
                 Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
@@ -45,15 +47,18 @@ class SharedPostgresStoreIT {
             deployment.properties.put("gateway.store.url", postgres.getUrl() + "?socketTimeout=0");
             RawClient client = deployment.startReadyGateway("first");
             client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
-            deployment.awaitCancellationCopy("first");
+            JsonNode queued = client.post("pages 1");
             connection.setAutoCommit(false);
             statement.execute("LOCK TABLE pending_cancellation, queued_query");
 
-            AtomicInteger renewalCount = new AtomicInteger();
-            deployment.clusters.getFirst().leaseListener = renewalCount::incrementAndGet;
-            Await.until(() -> renewalCount.get() > 2);
-            assertThat(client.send("POST", "/v1/statement", "pages 1").statusCode())
-                    .isEqualTo(503);
+            List<CompletableFuture<Integer>> statuses = Stream.<Supplier<Integer>>of(
+                            () -> client.send("POST", "/v1/statement", "pages 1")
+                                    .statusCode(),
+                            () -> client.getStatus("GET", "/v1/statement/queued/unloaded_gateway/slug"),
+                            () -> client.getStatus("DELETE", RawClient.getNextPath(queued)))
+                    .map(request -> CompletableFuture.supplyAsync(request, Thread::startVirtualThread))
+                    .toList();
+            assertThat(statuses).extracting(CompletableFuture::join).containsExactly(503, 200, 204);
         }
     }
 
@@ -66,19 +71,17 @@ class SharedPostgresStoreIT {
             deployment.properties.put("gateway.store.url", postgres.getUrl());
             RawClient client = deployment.startReadyGateway("first");
             client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
-            JsonNode queued = client.poll(
-                    client.withHeader("X-Trino-Session", "detached=true").post("pages 1"));
-            Await.until(() -> {
-                try (ResultSet rows = statement.executeQuery("SELECT 1 FROM store_identity")) {
-                    return rows.next();
-                }
-            });
+            client.poll(client.withHeader("X-Trino-Session", "detached=true").post("pages 1"));
             deployment.stopGateway("first");
             statement.execute("ALTER TABLE queued_query RENAME TO backup; CREATE TABLE queued_query AS TABLE backup");
 
             RawClient restored = deployment.startReadyGateway("first");
             restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
-            assertThat(RawClient.getErrorName(restored.finish(queued))).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+            restored.finish(restored.post("pages 2"));
+            assertThat(deployment.clusters.getFirst().queries.values())
+                    .filteredOn(query -> query.started)
+                    .extracting(query -> query.sql)
+                    .containsExactly("pages 2");
         }
     }
 }

@@ -5,9 +5,9 @@ import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.config.Configuration;
-import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
+import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,12 +17,13 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +61,6 @@ class StoreFailureTest {
     }
 
     @Test
-    @ExpectedFailure("held-heartbeat-blocks-on-paused-store")
     void aHeartbeatWithoutALeaderDoesNotWaitForAStalledStore() throws SQLException {
         RawClient client = deployment.startReadyGateway("gateway");
         JsonNode running = client.poll(client.post("wait"));
@@ -68,11 +68,15 @@ class StoreFailureTest {
         try (Connection connection = connectToStore();
                 Statement statement = connection.createStatement()) {
             statement.execute("BEGIN IMMEDIATE");
-            long startNanos = System.nanoTime();
-
-            client.getStatus("HEAD", getNextPath(running));
-
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(2));
+            AtomicInteger heartbeatCount = new AtomicInteger();
+            // A wait for the store delays every heartbeat, and an overloaded machine only some.
+            Await.until(() -> {
+                Deadline deadline = Deadline.after(Duration.ofSeconds(2));
+                String path = getNextPath(running)
+                        .replace(RawClient.getId(running), "q%d_c1".formatted(heartbeatCount.incrementAndGet()));
+                assertThat(client.getStatus("HEAD", path)).isEqualTo(200);
+                return !deadline.hasPassed();
+            });
         }
     }
 
@@ -85,110 +89,25 @@ class StoreFailureTest {
     }
 
     @Test
-    void aSavedCancellationPrecedesTheCommitLeaseAlsoWhileTheStoreIsUnreadable() throws SQLException {
+    void anotherGatewayDeliversAnUnconfirmedCancellationOnceItCanReadTheStore() throws SQLException {
         ScriptedCluster cluster = deployment.clusters.getFirst();
         RawClient client = deployment.startReadyGateway("first");
         JsonNode running = client.poll(client.post("wait"));
         cluster.setLeader(ScriptedCluster.NO_LEADER);
-        client.getStatus("DELETE", getNextPath(running));
+        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(503);
         deployment.stopGateway("first");
         executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
-        CompletableFuture<Boolean> endedAtRenewal = new CompletableFuture<>();
-        cluster.leaseListener =
-                () -> endedAtRenewal.complete(deployment.getQuery(running).end.isDone());
         deployment.startGateway("second");
         cluster.setLeader(1);
-        // This gateway has no copy of the cancellations, so it must wait for the store.
-        var _ = Polling.waitUntil(Duration.ofSeconds(8), endedAtRenewal::isDone);
+
         executeInStore("ALTER TABLE unreadable RENAME TO pending_cancellation");
-        Await.until(endedAtRenewal::isDone);
-        assertThat(endedAtRenewal).isCompletedWithValue(true);
-    }
 
-    @Test
-    void anotherGatewayDeliversItsCopyAndRenewsTheLeaseDuringAnOutage() throws SQLException, IOException {
-        ScriptedCluster cluster = deployment.clusters.getFirst();
-        RawClient client = deployment.startReadyGateway("first");
-        deployment.startReadyGateway("second");
-        Path copyFile = deployment.awaitCancellationCopy("second");
-        JsonNode running = client.poll(client.post("wait"));
-        cluster.setLeader(ScriptedCluster.NO_LEADER);
-        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);
-        executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
-
-        // The copied data directory stands for a kill and a restart.
-        Files.copy(
-                copyFile, Files.createDirectory(directory.resolve("restarted")).resolve(copyFile.getFileName()));
-        deployment.stopGateway("first");
-        deployment.stopGateway("second");
-        CompletableFuture<Boolean> endedAtRenewal = new CompletableFuture<>();
-        cluster.leaseListener =
-                () -> endedAtRenewal.complete(deployment.getQuery(running).end.isDone());
-        deployment.startGateway("restarted");
-        cluster.setLeader(1);
-        Await.until(endedAtRenewal::isDone);
-        assertThat(endedAtRenewal).isCompletedWithValue(true);
-    }
-
-    @Test
-    void aCancellationThatARegisteredGatewayHasNotCopiedIsNotAcknowledged() {
-        RawClient client = deployment.startReadyGateway("first");
-        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
-            database.update("INSERT INTO gateway_registration VALUES ('partitioned', ?, 0)", Long.MAX_VALUE);
-        }
-        JsonNode running = client.poll(client.post("wait"));
-        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
-        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(503);
-        deployment.clusters.getFirst().setLeader(1);
         Await.until(deployment.getQuery(running).end::isDone);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aCloneOfAGatewayHasItsOwnRegistration(boolean clonedWhileRunning) throws IOException {
-        deployment.startReadyGateway("first");
-        Path copyFile = deployment.awaitCancellationCopy("first");
-        if (!clonedWhileRunning) {
-            deployment.stopGateway("first");
-        }
-        Files.copy(copyFile, Files.createDirectory(directory.resolve("clone")).resolve(copyFile.getFileName()));
-        if (clonedWhileRunning) {
-            deployment.properties.put("node.id", "clone");
-        } else {
-            deployment.startGateway("first");
-        }
-        deployment.startGateway("clone");
-
-        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
-            Await.until(() -> database.query("SELECT 1 FROM gateway_registration", _ -> true)
-                            .size()
-                    == 2);
-        }
-    }
-
-    /** A killed gateway leaves its registration in the store. */
-    @Test
-    @ExpectedFailure("commit-waits-for-gateway")
-    void aCancellationWithoutALeaderIsAcknowledgedAfterAGatewayHasDied() {
-        RawClient client = deployment.startReadyGateway("first");
-        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
-            database.update(
-                    "INSERT INTO gateway_registration VALUES ('killed', ?, 0)",
-                    System.currentTimeMillis() + Duration.ofMinutes(30).toMillis());
-        }
-        JsonNode running = client.poll(client.post("wait"));
-        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
-
-        assertThat(client.getStatus("DELETE", getNextPath(running))).isEqualTo(204);
     }
 
     @Test
     void aRestoredStoreDoesNotStartADetachedQueryThatWasCanceledSince() throws SQLException, IOException {
         RawClient client = deployment.startReadyGateway("first");
-        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
-            Await.until(() ->
-                    !database.query("SELECT 1 FROM store_identity", _ -> true).isEmpty());
-        }
         JsonNode queued = client.poll(enqueueDetachedQuery(client));
         Path backup = Files.createDirectory(directory.resolve("backup"));
         executeInStore("VACUUM INTO '%s'".formatted(backup.resolve("store.sqlite")));
@@ -199,8 +118,8 @@ class StoreFailureTest {
         RawClient restored = deployment.startReadyGateway("first");
         restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
         assertThat(restored.finish(queued).at("/error/errorName").asString("no error"))
-                .isEqualTo("COMMIT_OUTCOME_UNKNOWN");
-        assertThat(deployment.clusters.getFirst().queries).isEmpty();
+                .isEqualTo("USER_CANCELED");
+        assertThat(deployment.clusters.getFirst().countStarted()).isZero();
     }
 
     @Test
@@ -216,55 +135,51 @@ class StoreFailureTest {
         RawClient restored = deployment.startReadyGateway("first");
         restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
         assertThat(restored.finish(queued).at("/error/errorName").asString("no error"))
-                .isEqualTo("COMMIT_OUTCOME_UNKNOWN");
-        assertThat(deployment.clusters.getFirst().queries).isEmpty();
+                .isEqualTo("USER_CANCELED");
+        assertThat(deployment.clusters.getFirst().countStarted()).isZero();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"", "own"})
     void aDetachedQueryThatASnapshotRepeatsHasOneIdempotencyKey(String clientKey) throws IOException {
-        deployment.clusters.getFirst().keepsTombstones = false;
         RawClient client = deployment.startReadyGateway("first");
         client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
         JsonNode queued = client.poll(client.withHeader("X-Trino-Session", "detached=true,idempotency_key=" + clientKey)
                 .post("pages 1"));
+        List<String> keys = new ArrayList<>();
         Consumer<RawClient> runQuery = restarted -> {
             restarted.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
-            restarted.finish(queued);
+            keys.add(deployment
+                    .getQuery(restarted.finish(queued))
+                    .session
+                    .properties()
+                    .get("idempotency_key"));
+            deployment.clusters.getFirst().clearLog();
         };
         deployment.rollBackAfter("first", List.of("store", "first"), runQuery);
         runQuery.accept(deployment.startReadyGateway("first"));
 
         String expectedKey = clientKey.isEmpty() ? RawClient.getId(queued) : clientKey;
-        assertThat(deployment.clusters.getFirst().queries.values())
-                .extracting(query -> query.session.properties().get("idempotency_key"))
-                .containsExactly(expectedKey, expectedKey);
+        assertThat(keys).containsExactly(expectedKey, expectedKey);
     }
 
     @Test
-    void aSubmissionThatAnAttachmentCanStartHasAnUnknownOutcome() throws SQLException {
+    void aSubmissionThatAnOutageHasFailedNeverStarts() throws SQLException {
         deployment.properties.put("gateway.failover-timeout", "1ms");
         RawClient client = deployment.startReadyGateway("first");
         client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
         JsonNode queued = client.post("CALL system.runtime.submit_query('pages 1')");
         startQueueOutage();
 
-        assertThat(getErrorName(client.finish(queued))).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+        assertThat(getErrorName(client.finish(queued))).isEqualTo("GATEWAY_STORE_UNAVAILABLE");
+        endQueueOutage();
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        assertThat(getErrorName(client.finish(attachQuery(client, queued)))).isEqualTo("GATEWAY_STORE_UNAVAILABLE");
+        assertThat(deployment.clusters.getFirst().countStarted()).isZero();
     }
 
     @Test
     void aSnapshotOfTheStoreAndOfEveryGatewayDoesNotStartACanceledQuery() throws IOException {
-        assertSnapshotDoesNotStartCanceledQuery();
-    }
-
-    @Test
-    @ExpectedFailure("older-store-repeats-detached-write")
-    void aSnapshotDoesNotStartACanceledQueryOnAnEmptiedCluster() throws IOException {
-        deployment.clusters.getFirst().keepsTombstones = false;
-        assertSnapshotDoesNotStartCanceledQuery();
-    }
-
-    private void assertSnapshotDoesNotStartCanceledQuery() throws IOException {
         RawClient client = deployment.startReadyGateway("first");
         JsonNode queued = client.poll(enqueueDetachedQuery(client));
         deployment.rollBackAfter(
@@ -275,19 +190,49 @@ class StoreFailureTest {
         assertThat(restored.finish(queued).has("error")).isTrue();
     }
 
+    /** The submitter has left, as it does once it has canceled its query or read the result. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotStartsNothingOnAnEmptiedCluster(boolean canceled) throws IOException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        deployment.rollBackAfter("first", List.of("store", "first"), restarted -> {
+            if (canceled) {
+                assertThat(restarted.getStatus("DELETE", getNextPath(queued))).isEqualTo(204);
+            }
+            restarted.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+            restarted.finish(queued);
+        });
+        cluster.clearLog();
+
+        RawClient restored = deployment.startReadyGateway("first");
+        restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        assertOnlyALaterStatementStarts(restored, queued);
+    }
+
+    /** The later statement leaves the queue after {@code queued}, to which a client also attaches. */
+    private void assertOnlyALaterStatementStarts(RawClient client, JsonNode queued) {
+        client.finish(client.post("pages 2"));
+        JsonNode attachment = attachQuery(client, queued);
+        while (attachment.has("nextUri") && !getNextPath(attachment).contains("/executing/")) {
+            attachment = client.poll(attachment);
+        }
+        assertThat(client.poll(attachment).requiredAt("/stats/state").asString())
+                .isEqualTo("QUEUED");
+        assertThat(deployment.clusters.getFirst().queries.values())
+                .filteredOn(query -> query.started)
+                .extracting(query -> query.sql)
+                .containsExactly("pages 2");
+    }
+
+    private static JsonNode attachQuery(RawClient client, JsonNode response) {
+        return client.post("CALL system.runtime.attach_query('%s')".formatted(RawClient.getId(response)));
+    }
+
     @Test
     void aSnapshotOfTheStoreAndOfEveryGatewayDoesNotRepeatAQuery() throws IOException {
-        assertSnapshotDoesNotRepeatQuery();
-    }
-
-    @Test
-    @ExpectedFailure("older-store-repeats-detached-write")
-    void aSnapshotDoesNotRepeatAQueryOnAnEmptiedCluster() throws IOException {
-        deployment.clusters.getFirst().keepsTombstones = false;
-        assertSnapshotDoesNotRepeatQuery();
-    }
-
-    private void assertSnapshotDoesNotRepeatQuery() throws IOException {
         RawClient client = deployment.startReadyGateway("first");
         JsonNode queued = client.poll(enqueueDetachedQuery(client));
         deployment.rollBackAfter("first", List.of("store", "first"), restarted -> {
@@ -297,14 +242,20 @@ class StoreFailureTest {
 
         RawClient restored = deployment.startReadyGateway("first");
         restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
-        assertThat(restored.finish(queued).at("/error/errorName").asString("no error"))
-                .isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+        assertThat(restored.readLastPage(queued).required("data")).hasSize(100);
         assertThat(deployment.clusters.getFirst().queries).hasSize(1);
     }
 
-    @Test
-    void aCancellationDuringAnOutageTakesEffectWhileItsGatewayStaysDown() throws SQLException {
-        JsonNode queued = cancelDuringQueueOutage(deployment.startReadyGateway("first"));
+    @ParameterizedTest
+    @CsvSource({"DELETE, ''", "DELETE, /api/v1/queries/ID", "POST, /api/v1/queries/ID/cancel"})
+    void aCancellationDuringAnOutageTakesEffectWhileItsGatewayStaysDown(String method, String apiPath)
+            throws SQLException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        startQueueOutage();
+
+        String path = apiPath.isEmpty() ? getNextPath(queued) : apiPath.replace("ID", RawClient.getId(queued));
+        assertThat(client.getStatus(method, path)).isEqualTo(204);
 
         assertThat(finishWithoutFirstGateway(queued)).isEqualTo("USER_CANCELED");
     }
@@ -327,7 +278,7 @@ class StoreFailureTest {
     void aCancellationWithoutTheStoreAndALeaderReachesTheNextLeader() throws SQLException {
         ScriptedCluster cluster = deployment.clusters.getFirst();
         cluster.setLeader(ScriptedCluster.NO_LEADER);
-        JsonNode queued = cancelDuringQueueOutage(deployment.startGateway("first"));
+        JsonNode queued = cancelDuringQueueOutage(deployment.startGateway("first"), 503);
         cluster.setLeader(1);
         Await.until(() -> !cluster.tombstones.isEmpty());
 
@@ -335,48 +286,62 @@ class StoreFailureTest {
     }
 
     @Test
-    @ExpectedFailure("failed-detached-write-commits")
-    void aCancellationThatReachesNeitherTheStoreNorALeaderOutlastsItsGateway() throws SQLException {
+    void aQueryWhoseCancellationReachesNeitherTheStoreNorALeaderNeverStarts() throws SQLException {
         deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
-        JsonNode queued = cancelDuringQueueOutage(deployment.startGateway("first"));
+        JsonNode queued = cancelDuringQueueOutage(deployment.startGateway("first"), 503);
+        deployment.stopGateway("first");
+        endQueueOutage();
+        deployment.clusters.getFirst().setLeader(1);
 
-        assertThat(finishWithoutFirstGateway(queued)).isEqualTo("USER_CANCELED");
+        RawClient client = deployment.startReadyGateway("second");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        assertOnlyALaterStatementStarts(client, queued);
     }
 
-    /** Stops the first gateway, ends the outages, and returns the name of the error that a second gateway gives the query. */
     @Test
-    @ExpectedFailure("poll-without-leader-not-counted")
-    void aPollThatReachesNeitherTheStoreNorALeaderOutlastsItsGateway() throws SQLException {
+    void aPollThatReachesNoLeaderOutlastsItsGatewayAndTheStore() {
         RawClient client = deployment.startReadyGateway("first");
         JsonNode registered = client.post("wait");
         deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
-        executeInStore("ALTER TABLE pending_start RENAME COLUMN query_id TO unreadable");
         client.poll(registered);
         deployment.stopGateway("first");
-        executeInStore("ALTER TABLE pending_start RENAME COLUMN unreadable TO query_id");
+        deployment.getQuery(registered).heartbeatReceived = false;
+        deployment.properties.remove("gateway.store.url");
+
         deployment.clusters.getFirst().setLeader(1);
         deployment.startReadyGateway("second");
 
-        assertThat(Polling.waitUntil(Duration.ofSeconds(2), () -> deployment.getQuery(registered).heartbeatReceived))
-                .isTrue();
+        Await.until(() -> deployment.getQuery(registered).heartbeatReceived);
     }
 
     @Test
-    void aCancellationDuringAnOutageHasTheKeyOfAQueryThatHasLeftTheQueue() throws SQLException {
-        ScriptedCluster cluster = deployment.clusters.getFirst();
+    void theClusterDecidesACancellationByTheIdInTheQueueDuringAnOutage() throws SQLException {
         RawClient client = deployment.startReadyGateway("first");
-        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        JsonNode canceled = client.post("wait");
+        JsonNode killed = client.post("wait");
+        JsonNode finished = client.post("pages 1");
         client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
-        Await.until(() -> cluster.countStarted() == 1);
+        client.finish(finished);
+        List<ScriptedQuery> running = Stream.of(canceled, killed)
+                .map(queued -> deployment.getQuery(client.poll(client.poll(queued))))
+                .toList();
         startQueueOutage();
 
-        client.getStatus("DELETE", getNextPath(queued) + "0");
-        assertThat(cluster.tombstones).noneMatch(cluster.queriesByCancellationKey::containsKey);
-        client.getStatus("DELETE", getNextPath(queued));
-        assertThat(cluster.queriesByCancellationKey).isNotEmpty();
-        Await.until(() -> cluster.tombstones.stream().anyMatch(cluster.queriesByCancellationKey::containsKey));
+        assertThat(client.getStatus("DELETE", getNextPath(canceled) + "0")).isEqualTo(503);
+        assertThat(running).noneMatch(query -> query.end.isDone());
+
+        assertThat(client.getStatus("DELETE", getNextPath(canceled))).isEqualTo(204);
+        assertThat(client.post("CALL system.runtime.kill_query('%s')".formatted(RawClient.getId(killed)))
+                        .has("error"))
+                .isFalse();
+        assertThat(running).allMatch(query -> query.end.isDone());
+        assertThat(client.getStatus("POST", "/api/v1/queries/%s/cancel".formatted(RawClient.getId(finished))))
+                .isEqualTo(409);
     }
 
+    /** Stops the first gateway, ends the outages, and returns the name of the error that a second gateway gives the query. */
     private String finishWithoutFirstGateway(JsonNode queued) throws SQLException {
         deployment.stopGateway("first");
         endQueueOutage();
@@ -399,12 +364,10 @@ class StoreFailureTest {
         endQueueOutage();
         client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
 
-        // A registration that has not started within 5 s stops counting toward the limit.
-        ScriptedCluster cluster = deployment.clusters.getFirst();
-        Await.until(() -> !cluster.queries.isEmpty());
-        assertThat(Polling.waitUntil(Duration.ofSeconds(5), () -> cluster.countStarted() == 1))
-                .isTrue();
-        assertThat(cluster.queries.values()).containsExactly(deployment.getQuery(client.poll(first)));
+        Await.until(() -> RawClient.getId(client.poll(first)).endsWith("_c1"));
+        ScriptedQuery query = deployment.getQuery(client.poll(client.poll(first)));
+        assertThat(query.started).isTrue();
+        assertThat(deployment.clusters.getFirst().queries.values()).containsExactly(query);
     }
 
     @Test
@@ -450,18 +413,6 @@ class StoreFailureTest {
     }
 
     @Test
-    void aPollOfAnUnloadedDetachedQueryStartsItAfterAnOutage() throws SQLException {
-        JsonNode queued = enqueueDetachedQuery(deployment.startReadyGateway("first"));
-        deployment.stopGateway("first");
-        startQueueOutage();
-        RawClient client = deployment.startReadyGateway("first");
-        assertThat(client.poll(queued).has("error")).isFalse();
-        endQueueOutage();
-        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
-        Await.until(() -> deployment.clusters.getFirst().countStarted() == 1);
-    }
-
-    @Test
     void aGatewayKeepsTheCancellationsOfAClusterThatOnlyOthersKnow() {
         try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
             database.update("INSERT INTO pending_cancellation VALUES ('q_c2', '/v1/query/q_c2/cancel', '')");
@@ -476,19 +427,6 @@ class StoreFailureTest {
             assertThat(database.query("SELECT query_id FROM pending_cancellation", row -> row.getString(1)))
                     .containsExactly("q_c2");
         }
-    }
-
-    @Test
-    void aWaitingDetachedQueryOutlastsAnOutageAndStartsWithoutItsClient() throws SQLException {
-        deployment.properties.put("gateway.failover-timeout", "1ms");
-        RawClient client = deployment.startReadyGateway("first");
-        JsonNode queued = enqueueDetachedQuery(client);
-        startQueueOutage();
-        assertThat(client.poll(queued).has("error")).isFalse();
-
-        endQueueOutage();
-        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
-        Await.until(() -> deployment.clusters.getFirst().countStarted() == 1);
     }
 
     @Test
@@ -507,7 +445,7 @@ class StoreFailureTest {
     @Test
     void aCancellationOfAWaitingQueryTakesEffectAfterAnOutage() throws SQLException {
         RawClient client = deployment.startReadyGateway("first");
-        JsonNode queued = cancelDuringQueueOutage(client);
+        JsonNode queued = cancelDuringQueueOutage(client, 204);
         endQueueOutage();
         client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
 
@@ -518,7 +456,7 @@ class StoreFailureTest {
 
     @Test
     void aCancellationDuringAnOutageSurvivesARestart() throws SQLException {
-        JsonNode queued = cancelDuringQueueOutage(deployment.startReadyGateway("first"));
+        JsonNode queued = cancelDuringQueueOutage(deployment.startReadyGateway("first"), 204);
         deployment.stopGateway("first");
         endQueueOutage();
         RawClient client = deployment.startReadyGateway("first");
@@ -543,18 +481,16 @@ class StoreFailureTest {
     }
 
     @Test
-    void anUndecodableCancellationDoesNotStopTheCommitLease() throws SQLException {
-        deployment.startReadyGateway("first").sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
-        deployment.stopGateway("first");
+    void anUndecodableCancellationBlocksNoOther() {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode running = client.poll(client.post("wait"));
         try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
-            database.update("INSERT INTO pending_cancellation VALUES ('?', '/v1', ''), ('q_c1', '/v1/% %zz', '')");
+            database.update(
+                    "INSERT INTO pending_cancellation VALUES ('?', '/v1', ''), ('q_c1', '/v1/% %zz', ''), (?, ?, '')",
+                    RawClient.getId(running), getNextPath(running));
         }
-        AtomicInteger renewalCount = new AtomicInteger();
-        deployment.clusters.getFirst().leaseListener = renewalCount::incrementAndGet;
-        deployment.startGateway("second");
 
-        // One renewal of the stopped gateway may still arrive.
-        Await.until(() -> renewalCount.get() > 1);
+        Await.until(deployment.getQuery(running).end::isDone);
     }
 
     private static JsonNode enqueueDetachedQuery(RawClient client) {
@@ -562,10 +498,10 @@ class StoreFailureTest {
         return client.withHeader("X-Trino-Session", "detached=true").post("pages 1");
     }
 
-    private JsonNode cancelDuringQueueOutage(RawClient client) throws SQLException {
+    private JsonNode cancelDuringQueueOutage(RawClient client, int expectedStatus) throws SQLException {
         JsonNode queued = client.poll(enqueueDetachedQuery(client));
         startQueueOutage();
-        assertThat(client.getStatus("DELETE", getNextPath(queued))).isEqualTo(503);
+        assertThat(client.getStatus("DELETE", getNextPath(queued))).isEqualTo(expectedStatus);
         return queued;
     }
 

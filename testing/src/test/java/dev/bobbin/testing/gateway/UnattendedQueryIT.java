@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.core.config.NodeConfig;
+import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -211,9 +214,11 @@ class UnattendedQueryIT {
         assertThat(analyst.finish(running).toString()).contains("ADMINISTRATIVELY_KILLED", "Wrong month");
     }
 
-    @Test
-    void onlyItsSubmitterStartsAnOrdinaryQuery() throws SQLException {
-        String queryId = getId(client.post("CREATE SCHEMA iceberg.unstarted"));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyItsSubmitterStartsAQuery(boolean detached) throws SQLException {
+        String queryId = getId(
+                client.withHeader("X-Trino-Session", "detached=" + detached).post("CREATE SCHEMA iceberg.unstarted"));
         JsonNode last = client.finish(client.post("CALL system.runtime.attach_query('%s')".formatted(queryId)));
 
         assertThat(last.has("error")).isTrue();
@@ -250,14 +255,15 @@ class UnattendedQueryIT {
     }
 
     @Test
-    void theLeaderRefusesADetachedQueryThatWasCanceledInTheQueue() {
-        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
-        JsonNode queued = client.withHeader("X-Trino-Session", "detached=true").post("SELECT 1");
-        client.getStatus("DELETE", RawClient.getNextPath(queued));
-        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+    void theLeaderCancelsAStatementThatIsRegisteredAfterItsTombstone() throws SQLException {
+        RawClient leader = connectToLeader().withHeader(ProtocolHeaders.CANCELLATION_KEYS, "other,key");
+        assertThat(leader.sendForJson("POST", CoordinatorPaths.TOMBSTONES, "[\"key\"]"))
+                .isEmpty();
 
-        RawClient leader = connectToLeader().withHeader(ProtocolHeaders.UNLESS_TOMBSTONE, getId(queued));
-        Await.until(() -> leader.send("POST", "/v1/statement", "SELECT 1").statusCode() == 410);
+        JsonNode last = leader.finish(leader.post("CREATE SCHEMA iceberg.canceled"));
+
+        assertThat(RawClient.getErrorName(last)).isEqualTo("USER_CANCELED");
+        assertThat(cluster.query("SHOW SCHEMAS FROM iceberg")).doesNotContain(List.of("canceled"));
     }
 
     @Test

@@ -204,7 +204,7 @@ class WebUiIT {
     }
 
     @Test
-    void keepsProgressAndARefusedCancelVisibleWithoutALeader() {
+    void keepsProgressAndAnUnconfirmedCancelVisibleWithoutALeader() {
         ScriptedCluster cluster = deployment.clusters.getFirst();
         cluster.details = WebUiIT::createRetriedDetails;
         JsonNode running = client.poll(client.post("wait"));
@@ -222,15 +222,14 @@ class WebUiIT {
                     .isEqualTo("0.25");
             assertThat(getText()).contains("Scan shipments");
             browser.findElement(By.id("cancel")).click();
-            awaitText("The query was not canceled");
+            awaitText("The cancel was not confirmed. 503");
         } finally {
             cluster.setLeader(0);
         }
         Await.until(() -> !getText().contains("the last known"));
-        assertThat(getText()).contains("The query was not canceled. 503");
-        deployment.getQuery(running).finish(Optional.empty());
+        awaitText("USER_CANCELED");
         Await.until(() -> !browser.findElement(By.id("cancel")).isDisplayed());
-        assertThat(getText()).doesNotContain("The query was not canceled");
+        assertThat(getText()).doesNotContain("The cancel was not confirmed");
         assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
                 .singleElement()
                 .asString()

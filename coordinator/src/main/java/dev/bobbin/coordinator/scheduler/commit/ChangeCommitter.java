@@ -17,12 +17,12 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.Backoff;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,11 +41,6 @@ public final class ChangeCommitter {
     /** A new leader looks for the outcome at least this long, even if the timeout has passed without a leader. */
     private static final long MIN_RESUMED_COMMIT_MILLIS = 60_000;
 
-    /** Bounds one wait for the commit lease. {@code remove_orphan_files} keeps the files of the waiting attempt for a day. */
-    private static final long MAX_LEASE_WAIT_MILLIS = Duration.ofHours(12).toMillis();
-
-    private static final long LEASE_WAIT_CHECK_INTERVAL_MILLIS = 1000;
-
     private static final long PRIORITY_CHECK_INTERVAL_MILLIS = 100;
 
     private static final class Commit {
@@ -54,10 +49,6 @@ public final class ChangeCommitter {
         final CompletableFuture<Void> revocation = new CompletableFuture<>();
 
         int failedCallCount;
-        /** The end of the commit timeout, which each wait for the commit lease postpones by its duration. */
-        long deadlineMillis;
-
-        long permitRequestMillis;
 
         @Nullable
         Failure lastFailure;
@@ -69,23 +60,26 @@ public final class ChangeCommitter {
 
     private final LeaderContext context;
     private final CatalogChanges catalogs;
-    private final CommitGate gate;
+    private final Consumer<Query> timeLimitCheck;
     private final LogWitnesses witnesses;
     private final CommitPriorities priorities;
     private final Function<Query, CompletableFuture<QueryFinished>> runDescriber;
     private final Map<QueryId, Commit> commits = new LinkedHashMap<>();
 
-    /** @param runDescriber returns the result of EXPLAIN ANALYZE */
+    /**
+     * @param timeLimitCheck proposes the failure of a query that has exceeded a time limit
+     * @param runDescriber returns the result of EXPLAIN ANALYZE
+     */
     public ChangeCommitter(
             LeaderContext context,
             CatalogChanges catalogs,
-            CommitGate gate,
+            Consumer<Query> timeLimitCheck,
             LogWitnesses witnesses,
             Function<Query, CompletableFuture<QueryFinished>> runDescriber) {
         this.runDescriber = runDescriber;
         this.context = context;
         this.catalogs = catalogs;
-        this.gate = gate;
+        this.timeLimitCheck = timeLimitCheck;
         this.witnesses = witnesses;
         priorities =
                 new CommitPriorities(getMaxPriorityMillis(), context.getState().getQueries());
@@ -101,8 +95,7 @@ public final class ChangeCommitter {
         } else if (query.hasPreparedChange() && !commits.containsKey(query.getId())) {
             Commit commit = new Commit(query);
             commits.put(query.getId(), commit);
-            commit.deadlineMillis = context.getMillis() + getRemainingMillis(query);
-            context.schedule(query.getId(), getRemainingMillis(query), () -> checkDeadline(commit));
+            context.schedule(query.getId(), getRemainingMillis(query), () -> onTimeout(query.getId()));
             callCatalogAfterPriority(commit, context.getMillis() + getMaxPriorityMillis());
         }
     }
@@ -118,23 +111,6 @@ public final class ChangeCommitter {
                 getChange(query).preparedEpochMillis() + timeoutMillis - context.getEpochMillis(),
                 Math.min(MIN_RESUMED_COMMIT_MILLIS, timeoutMillis),
                 timeoutMillis);
-    }
-
-    private void checkDeadline(Commit commit) {
-        if (commit.query.hasEnded()) {
-            return;
-        }
-        QueryId queryId = commit.query.getId();
-        long delayMillis = gate.isWaiting(commit.query)
-                ? Math.min(
-                        LEASE_WAIT_CHECK_INTERVAL_MILLIS,
-                        commit.permitRequestMillis + MAX_LEASE_WAIT_MILLIS - context.getMillis())
-                : commit.deadlineMillis - context.getMillis();
-        if (delayMillis > 0) {
-            context.schedule(queryId, delayMillis, () -> checkDeadline(commit));
-        } else {
-            onTimeout(queryId);
-        }
     }
 
     private long getMaxPriorityMillis() {
@@ -186,14 +162,16 @@ public final class ChangeCommitter {
     private CompletableFuture<Void> requestPermit(Commit commit) {
         CompletableFuture<Void> permit = commit.revocation.copy();
         context.execute(failOnException(permit, () -> {
-            commit.permitRequestMillis = context.getMillis();
-            gate.runWhenOpen(commit.query, failOnException(permit, () -> {
-                commit.deadlineMillis += context.getMillis() - commit.permitRequestMillis;
-                context.getLog().append(new CommitPermitted(commit.query.getId()), failOnException(permit, () -> {
-                    if (!commit.query.hasEnded()) {
-                        witnesses.runWhenSaved(commit.query.getId(), () -> permit.complete(null));
-                    }
-                }));
+            if (commit.query.hasEnded()) {
+                return;
+            }
+            if (!commit.query.isCommitting()) {
+                timeLimitCheck.accept(commit.query);
+            }
+            context.getLog().append(new CommitPermitted(commit.query.getId()), failOnException(permit, () -> {
+                if (!commit.query.hasEnded()) {
+                    witnesses.runWhenSaved(commit.query.getId(), () -> permit.complete(null));
+                }
             }));
         }));
         return permit;
@@ -231,15 +209,12 @@ public final class ChangeCommitter {
             return;
         }
         Change change = getChange(commit.query);
-        String problem = gate.isWaiting(commit.query)
-                ? "For %d s, no gateway has confirmed that the query is not canceled"
-                        .formatted(MAX_LEASE_WAIT_MILLIS / 1000)
-                : "The catalog did not decide the %s of %s within %d s (%s)"
-                        .formatted(
-                                change.plan().updateType(),
-                                change.plan().handle().target(),
-                                context.getSettings().commitTimeoutMillis() / 1000,
-                                commit.lastFailure == null ? "no response" : commit.lastFailure.message());
+        String problem = "The catalog did not decide the %s of %s within %d s (%s)"
+                .formatted(
+                        change.plan().updateType(),
+                        change.plan().handle().target(),
+                        context.getSettings().commitTimeoutMillis() / 1000,
+                        commit.lastFailure == null ? "no response" : commit.lastFailure.message());
         if (commit.query.isCommitting()) {
             String message = "%s. It may or may not be committed; its idempotency key is %s"
                     .formatted(problem, change.plan().handle().idempotencyKey());

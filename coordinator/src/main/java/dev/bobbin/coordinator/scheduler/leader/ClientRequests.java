@@ -7,7 +7,6 @@ import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.coordinator.api.UnknownQueryException;
 import dev.bobbin.coordinator.scheduler.ResourceGroup;
 import dev.bobbin.coordinator.scheduler.capacity.EndedQueries;
-import dev.bobbin.coordinator.scheduler.commit.CommitGate;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryDeadlines;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
@@ -34,11 +33,11 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.http.protocol.CommitLeaseToken;
 import dev.bobbin.spool.SavedObject;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -66,7 +65,6 @@ public final class ClientRequests {
     private final StatementStarter planner;
     private final EndedQueries endedQueries;
     private final StatusReporter reporter;
-    private final CommitGate commitGate;
     private final QueryDeadlines deadlines;
 
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
@@ -82,7 +80,6 @@ public final class ClientRequests {
             SpoolManager spool,
             StatementStarter planner,
             StatusReporter reporter,
-            CommitGate commitGate,
             QueryDeadlines deadlines) {
         this.context = context;
         this.queries = queries;
@@ -92,7 +89,6 @@ public final class ClientRequests {
         this.planner = planner;
         this.endedQueries = endedQueries;
         this.reporter = reporter;
-        this.commitGate = commitGate;
         this.deadlines = deadlines;
     }
 
@@ -105,6 +101,11 @@ public final class ClientRequests {
         Optional<BobbinException> refusal = spool.getLogLossDetector().findRefusal();
         if (refusal.isPresent()) {
             throw refusal.get();
+        }
+        Optional<Query> registered =
+                findByCancellationKeys(cancellationKeys).stream().findFirst();
+        if (registered.isPresent()) {
+            return handleClientRequest(registered.get().getId(), this::respondWithStatus);
         }
         // An invalid limit is refused here, since every later leader reads it from the log.
         var _ = QueryDeadlines.getMaxRunMillis(session);
@@ -124,10 +125,6 @@ public final class ClientRequests {
         statementQuota.checkRegistration(registration);
         queries.register(registration, group, () -> {
             Query query = context.getState().findQuery(queryId).orElseThrow();
-            // A tombstone can be logged between the caller's check and the registration.
-            if (hasCancellationTombstone(query)) {
-                proposeCancellation(query);
-            }
             spool.getLogWitnesses().runWhenRegistrationSaved(queryId, () -> {
                 respondWithStatus(query, response);
                 // If planning stopped the leader before the response, the client would register the statement again.
@@ -254,10 +251,6 @@ public final class ClientRequests {
         });
     }
 
-    public CommitLeaseToken renewCommitLease(CommitLeaseToken token) {
-        return commitGate.renewLease(token);
-    }
-
     public List<QueryStatus> listQueries() {
         return context.getState().getQueries().stream()
                 .map(reporter::createStatus)
@@ -287,30 +280,19 @@ public final class ClientRequests {
         return appendRecord(new ClusterDrainChanged(draining));
     }
 
-    public CompletableFuture<Void> addTombstones(List<String> keys) {
-        CompletableFuture<Void> logged = keys.stream().allMatch(context.getState()::hasTombstone)
-                ? CompletableFuture.completedFuture(null)
-                : appendRecord(new TombstonesAdded(keys));
-        return logged.thenCompose(_ -> {
-            List<Query> canceled = queries.getAll().stream()
-                    .map(QueryRun::getState)
-                    .filter(this::hasCancellationTombstone)
-                    .toList();
-            canceled.forEach(this::proposeCancellation);
-            return canceled.isEmpty() ? logged : appendRecord(new Barrier());
-        });
+    public CompletableFuture<List<QueryId>> addTombstones(List<String> keys) {
+        return appendRecord(new TombstonesAdded(keys))
+                .thenApply(_ ->
+                        findByCancellationKeys(keys).stream().map(Query::getId).toList());
     }
 
-    private boolean hasCancellationTombstone(Query query) {
-        return findTombstone(query.getRegistration().cancellationKeys()).isPresent();
-    }
-
-    private void proposeCancellation(Query query) {
-        context.failQuery(query.getId(), StandardErrorCode.USER_CANCELED, "Query was canceled");
-    }
-
-    public Optional<String> findTombstone(List<String> keys) {
-        return keys.stream().filter(context.getState()::hasTombstone).findFirst();
+    private List<Query> findByCancellationKeys(List<String> keys) {
+        return keys.isEmpty()
+                ? List.of()
+                : context.getState().getQueries().stream()
+                        .filter(query -> !Collections.disjoint(
+                                keys, query.getRegistration().cancellationKeys()))
+                        .toList();
     }
 
     private CompletableFuture<Void> appendRecord(LogRecord record) {

@@ -13,7 +13,6 @@ import dev.bobbin.coordinator.scheduler.capacity.SpoolCapacity;
 import dev.bobbin.coordinator.scheduler.capacity.SpoolQuotas;
 import dev.bobbin.coordinator.scheduler.commit.ChangeCleaner;
 import dev.bobbin.coordinator.scheduler.commit.ChangeCommitter;
-import dev.bobbin.coordinator.scheduler.commit.CommitGate;
 import dev.bobbin.coordinator.scheduler.query.HistoryQuota;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryDeadlines;
@@ -113,20 +112,10 @@ final class Leader {
         statementPlanner = new StatementStarter(context, planning, admissionQueue, endedQueries, statementQuota);
         stepPlanner = new StepPlanner(context, planning, tasks, spool, statementQuota, this::describeRun);
         deadlines = new QueryDeadlines(context, queries);
-        CommitGate commitGate = new CommitGate(context, deadlines::checkRunTime);
         requests = new ClientRequests(
-                context,
-                queries,
-                statementQuota,
-                endedQueries,
-                workers,
-                spool,
-                statementPlanner,
-                reporter,
-                commitGate,
-                deadlines);
-        committer =
-                new ChangeCommitter(context, catalogChanges, commitGate, spool.getLogWitnesses(), this::describeRun);
+                context, queries, statementQuota, endedQueries, workers, spool, statementPlanner, reporter, deadlines);
+        committer = new ChangeCommitter(
+                context, catalogChanges, deadlines::checkRunTime, spool.getLogWitnesses(), this::describeRun);
         cleaner = new ChangeCleaner(context, catalogChanges);
         List<QueryRun> inherited = state.getQueries().stream()
                 .filter(query -> !query.hasEnded())

@@ -6,58 +6,17 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.http.protocol.CommitLeaseToken;
-import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** The writes of a gateway, whose part in the commit lease the tests play. */
-class CommitGateTest {
+/** The log alone decides the outcome of a statement that a gateway has submitted. */
+class GatewayStatementTest {
     private static final QuerySpec INSERT =
             QuerySpec.of(StageSpec.of(0, 2, List.of(), 100).withBehavior(Behavior.WRITES_FILES));
     private static final Session SESSION = Session.of("user", null, null, 0);
 
     private final SimulatedCluster cluster = SimulatedCluster.start(new ClusterOptions());
-
-    private CommitLeaseToken renewLease(CommitLeaseToken token) {
-        return cluster.getLeaderRequests().renewCommitLease(token);
-    }
-
-    private void assertStaysUncommitted(SimulatedClient client) {
-        cluster.events.runFor(20_000);
-        assertThat(client.isDone()).isFalse();
-        assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
-    }
-
-    @Test
-    void commitsOnlyWithATokenThatIsRecentAndOfThisTerm() {
-        CommitLeaseToken staleToken = renewLease(CommitLeaseToken.NONE);
-        SimulatedClient client = cluster.submit(INSERT, SESSION, 0L);
-        assertStaysUncommitted(client);
-
-        CommitLeaseToken token = renewLease(staleToken);
-        var _ = renewLease(new CommitLeaseToken(token.term() - 1, token.clockMillis()));
-        assertStaysUncommitted(client);
-
-        var _ = renewLease(renewLease(CommitLeaseToken.NONE));
-        cluster.runUntilDone(client);
-        assertThat(client.failure).isNull();
-        assertThat(cluster.catalog.isCommitted(client.queryId)).isTrue();
-    }
-
-    @Test
-    void aCancellationThatPrecedesTheRenewalStopsTheWrite() {
-        SimulatedClient client = cluster.submit(INSERT, SESSION, 0L);
-        assertStaysUncommitted(client);
-        client.cancel();
-        cluster.runUntilDone(client);
-        var _ = renewLease(renewLease(CommitLeaseToken.NONE));
-        cluster.events.runFor(10_000);
-
-        assertThat(client.failure.name()).isEqualTo("USER_CANCELED");
-        assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
-    }
 
     @Test
     void aTombstoneCancelsTheQueriesThatHaveItsKey() {
@@ -69,6 +28,7 @@ class CommitGateTest {
 
         var tombstones = cluster.getLeaderRequests().addTombstones(List.of("key"));
         cluster.events.runUntil("the tombstone", 1000, tombstones::isDone);
+        assertThat(tombstones.resultNow()).containsExactly(earlier.resultNow().queryId());
         assertThat(cluster.getLeaderRequests().listQueries())
                 .filteredOn(status -> status.failure() != null)
                 .extracting(status -> status.queryId())
@@ -90,7 +50,6 @@ class CommitGateTest {
 
     @Test
     void theTimeLimitIncludesTheWaitInTheGateway() {
-        var _ = renewLease(renewLease(CommitLeaseToken.NONE));
         SimulatedClient client =
                 cluster.submit(INSERT, SESSION.withProperties(Map.of("query_max_run_time", "1h")), 3_600_000L);
         cluster.runUntilDone(client);
@@ -101,23 +60,23 @@ class CommitGateTest {
     }
 
     @Test
-    void theCommitTimeoutExcludesTheWaitForTheLease() {
-        SimulatedClient client = cluster.submit(INSERT, SESSION, 0L);
-        cluster.events.runFor(15 * 60_000);
-        assertStaysUncommitted(client);
-
-        var _ = renewLease(renewLease(CommitLeaseToken.NONE));
-        cluster.runUntilDone(client);
-        assertThat(client.failure).isNull();
-        assertThat(cluster.catalog.isCommitted(client.queryId)).isTrue();
-    }
-
-    @Test
-    @ExpectedFailure("commit-waits-for-gateway")
     void aDetachedWriteCommitsWithoutAGateway() {
         SimulatedClient client = cluster.submit(INSERT, SESSION.withProperties(Map.of("detached", "true")), 0L);
         cluster.events.runFor(60_000);
 
         assertThat(cluster.catalog.isCommitted(client.queryId)).isTrue();
+    }
+
+    @Test
+    void aQueuedStatementHasOneRegistrationAcrossFailovers() {
+        var first = cluster.getLeaderRequests().register("queued", SESSION, 0L, List.of("key"));
+        cluster.events.runFor(1000);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(10_000);
+        var second = cluster.getLeaderRequests().register("queued", SESSION, 0L, List.of("key"));
+        cluster.events.runFor(1000);
+
+        assertThat(second.resultNow().queryId()).isEqualTo(first.resultNow().queryId());
+        assertThat(cluster.getLeaderRequests().listQueries()).hasSize(1);
     }
 }

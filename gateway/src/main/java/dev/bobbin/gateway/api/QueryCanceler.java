@@ -1,0 +1,137 @@
+package dev.bobbin.gateway.api;
+
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.cluster.Cluster;
+import dev.bobbin.gateway.cluster.ClusterDefinition;
+import dev.bobbin.gateway.queue.QueryQueue;
+import dev.bobbin.gateway.queue.QueueCancellation;
+import dev.bobbin.gateway.queue.QueueStore;
+import dev.bobbin.gateway.queue.TombstoneWriter;
+import dev.bobbin.gateway.routing.SettingsLoader;
+import dev.bobbin.gateway.security.Principal;
+import dev.bobbin.gateway.store.StoreUnavailableException;
+import dev.bobbin.gateway.util.Deadline;
+import dev.bobbin.http.HttpReply;
+import java.time.Duration;
+import java.util.Optional;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cancels or kills a query by its ID in a cluster or in the queue. The reply has status 204 if the query is stopped, 409 if it is too late,
+ * and 503 if neither is confirmed in time.
+ */
+public final class QueryCanceler {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    @FunctionalInterface
+    private interface ClusterRequest {
+        HttpReply sendTo(Cluster cluster, QueryId queryId, Deadline deadline) throws InterruptedException;
+    }
+
+    private final SettingsLoader settings;
+    private final QueryQueue queue;
+    private final TombstoneWriter tombstones;
+    private final CancellationSender sender;
+
+    public QueryCanceler(
+            SettingsLoader settings, QueryQueue queue, TombstoneWriter tombstones, CancellationSender sender) {
+        this.settings = settings;
+        this.queue = queue;
+        this.tombstones = tombstones;
+        this.sender = sender;
+    }
+
+    /** @param slug the secret in the URL of a waiting query, or null if the request names the query by its ID alone */
+    HttpReply cancelQuery(QueryId queryId, @Nullable String slug, Principal principal) throws InterruptedException {
+        Failure failure = Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + principal.user());
+        return stopQuery(
+                queryId,
+                slug,
+                principal,
+                failure,
+                (cluster, target, deadline) -> sender.sendCancellation(
+                        cluster, target, QueryApi.createRequest("POST", target + "/cancel", principal), deadline));
+    }
+
+    HttpReply killQuery(QueryId queryId, Principal principal) throws InterruptedException {
+        Failure failure =
+                Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Query was killed by " + principal.user());
+        return stopQuery(queryId, null, principal, failure, (cluster, target, deadline) -> {
+            boolean unfinished = cluster.getLiveQueries().isUnfinished(target);
+            HttpReply reply = sender.sendCancellation(
+                    cluster, target, QueryApi.createRequest("DELETE", target.value(), principal), deadline);
+            // A refused kill gives up the result of a committed write, but not that of one that is still committing.
+            if (reply.status() == HttpStatus.NO_CONTENT_204
+                    || (reply.status() == HttpStatus.CONFLICT_409 && !unfinished)) {
+                cluster.recordKill(target);
+            }
+            return reply;
+        });
+    }
+
+    private HttpReply stopQuery(
+            QueryId queryId, @Nullable String slug, Principal principal, Failure failure, ClusterRequest request)
+            throws InterruptedException {
+        Deadline deadline = sender.createDeadline();
+        if (!queryId.getClusterId().equals(ClusterDefinition.GATEWAY_ID)) {
+            return stopInCluster(queryId, request, deadline);
+        }
+        QueueCancellation cancellation =
+                new QueueCancellation(queryId, slug, principal.admin() ? null : principal.user());
+        Deadline lastAttemptDeadline = Deadline.after(deadline.getRemaining().minus(QueueStore.REQUEST_TIMEOUT));
+        while (true) {
+            try {
+                Optional<QueryId> clusterQueryId =
+                        queue.failIfWaiting(queue.getAuthorizedQuery(queryId, slug, principal), failure);
+                if (clusterQueryId.isPresent()) {
+                    return stopInCluster(clusterQueryId.get(), request, deadline);
+                }
+                // The tombstones outlast a restore of the store.
+                var _ = tombstones.logCancellation(cancellation);
+                return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+            } catch (StoreUnavailableException _) {
+                queue.deferFailure(cancellation, failure);
+            }
+            Optional<HttpReply> reply = stopWithoutStore(cancellation, request, deadline);
+            if (reply.isPresent()) {
+                return reply.get();
+            }
+            if (lastAttemptDeadline.hasPassed()) {
+                return CancellationSender.createUnconfirmedReply(queryId, QueryQueue.STORE_OUTAGE_REASON);
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    /** Returns empty unless the clusters' logs decide the outcome. */
+    private Optional<HttpReply> stopWithoutStore(
+            QueueCancellation cancellation, ClusterRequest request, Deadline deadline) throws InterruptedException {
+        TombstoneWriter.Result result = tombstones.logCancellation(cancellation);
+        // A repeated dispatch can leave registrations that never start beside the one that does.
+        for (QueryId clusterQueryId : result.clusterQueryIds()) {
+            HttpReply reply = stopInCluster(clusterQueryId, request, deadline);
+            if (reply.status() != HttpStatus.NO_CONTENT_204) {
+                return Optional.of(reply);
+            }
+        }
+        return result.complete() && (!result.clusterQueryIds().isEmpty() || queue.wasRecentlyWaiting(cancellation))
+                ? Optional.of(HttpReply.ofStatus(HttpStatus.NO_CONTENT_204))
+                : Optional.empty();
+    }
+
+    private HttpReply stopInCluster(QueryId queryId, ClusterRequest request, Deadline deadline)
+            throws InterruptedException {
+        Optional<Cluster> cluster = settings.findCluster(queryId.getClusterId());
+        if (cluster.isEmpty()) {
+            return QueryApi.createNotFoundReply(queryId);
+        }
+        HttpReply reply = request.sendTo(cluster.get(), queryId, deadline);
+        if (reply.status() == HttpStatus.NO_CONTENT_204) {
+            queue.onQueryEnded(cluster.get(), queryId);
+        }
+        return StatementProxy.relay(reply);
+    }
+}
