@@ -193,10 +193,16 @@ final class StatementEndpoints {
 
     HttpReply cancel(HttpCall call) throws InterruptedException {
         QueryId queryId = authorizeRequest(call).queryId();
-        ServiceCalls.await(service.cancel(queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled")));
+        QueryStatus status = ServiceCalls.await(
+                service.cancel(queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled")));
         closeReader(call, false);
         openResults.remove(queryId);
-        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+        // A client that has had a page knows the outcome, and only closes the result.
+        return status.failure() == null && status.effect() == StatementEffect.CHANGE && getToken(call) <= 0
+                ? HttpReply.ofText(
+                        HttpStatus.CONFLICT_409,
+                        "Query " + queryId + " is not canceled, because its change is committing or committed")
+                : HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 
     /**

@@ -131,7 +131,9 @@ final class StatusEndpoints {
         return status.failure() != null
                 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
                 : HttpReply.ofText(
-                        HttpStatus.CONFLICT_409, "Query " + queryId + " has finished or is committing its change");
+                                HttpStatus.CONFLICT_409,
+                                "Query " + queryId + " has finished or is committing its change")
+                        .withHeader(ProtocolHeaders.EFFECT, status.effect().name());
     }
 
     /** Counts a client request that a gateway has answered itself. */

@@ -26,14 +26,14 @@ class GatewayStatementTest {
         cluster.log.getLeader().crash(true);
         cluster.events.runFor(10_000);
 
-        var tombstones = cluster.getLeaderRequests().addTombstones(List.of("key"));
+        var tombstones = cluster.getLeaderRequests().addTombstones(List.of("key", "later key"));
         cluster.events.runUntil("the tombstone", 1000, tombstones::isDone);
         assertThat(tombstones.resultNow()).containsExactly(earlier.resultNow().queryId());
         assertThat(cluster.getLeaderRequests().listQueries())
                 .filteredOn(status -> status.failure() != null)
                 .extracting(status -> status.queryId())
                 .containsExactly(earlier.resultNow().queryId());
-        var later = cluster.getLeaderRequests().register("later", SESSION, 0L, List.of("key"));
+        var later = cluster.getLeaderRequests().register("later", SESSION, 0L, List.of("later key"));
         cluster.events.runFor(1000);
 
         assertThat(cluster.getLeaderRequests().listQueries())
@@ -78,5 +78,24 @@ class GatewayStatementTest {
 
         assertThat(second.resultNow().queryId()).isEqualTo(first.resultNow().queryId());
         assertThat(cluster.getLeaderRequests().listQueries()).hasSize(1);
+    }
+
+    /** The tasks finish while there is no leader, and the gateway finds the new one within two probes. */
+    @Test
+    void aCancelThatAGatewayHasHeldThroughAFailoverPrecedesTheCommit() {
+        QuerySpec spec = QuerySpec.of(StageSpec.of(0, 2, List.of(), 2000).withBehavior(Behavior.WRITES_FILES));
+        SimulatedClient client = cluster.submit(spec, SESSION, 0L);
+        cluster.events.runFor(500);
+        cluster.coordinators.forEach(coordinator -> coordinator.crash(true));
+        cluster.events.runFor(10_000);
+        cluster.coordinators.forEach(SimulatedCoordinator::start);
+        cluster.events.runUntil("a leader", 60_000, () -> cluster.log.getLeader() != null);
+        cluster.events.runFor(750);
+
+        client.cancel();
+        cluster.runUntilDone(client);
+
+        assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
+        assertThat(client.failure.name()).isEqualTo("USER_CANCELED");
     }
 }

@@ -97,7 +97,7 @@ final class SimulatedCluster {
         return submit(spec, session, null);
     }
 
-    /** @param gatewayWaitMillis if it is not null, the test must renew the commit lease as a gateway does */
+    /** @param gatewayWaitMillis null if no gateway submits the statement */
     SimulatedClient submit(QuerySpec spec, Session session, Long gatewayWaitMillis) {
         String sql = "query " + specsBySql.size() + " ".repeat(options.sqlPaddingLength);
         specsBySql.put(sql, spec);

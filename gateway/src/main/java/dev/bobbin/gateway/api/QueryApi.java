@@ -44,11 +44,13 @@ public final class QueryApi {
         routes.addForUsers("GET", "/queries", this::searchQueries);
         routes.addForUsers("GET", "/queries/{queryId}", (call, principal) -> getQuery(call.getQueryId(), principal));
         routes.addForUsers(
-                "DELETE", "/queries/{queryId}", (call, principal) -> canceler.killQuery(call.getQueryId(), principal));
+                "DELETE",
+                "/queries/{queryId}",
+                (call, principal) -> StatementProxy.relay(canceler.killQuery(call.getQueryId(), principal)));
         routes.addForUsers(
                 "POST",
                 "/queries/{queryId}/cancel",
-                (call, principal) -> canceler.cancelQuery(call.getQueryId(), null, principal));
+                (call, principal) -> StatementProxy.relay(canceler.cancelQuery(call.getQueryId(), null, principal)));
     }
 
     private HttpReply searchQueries(HttpCall call, Principal principal) {

@@ -132,6 +132,6 @@ public final class QueryCanceler {
         if (reply.status() == HttpStatus.NO_CONTENT_204) {
             queue.onQueryEnded(cluster.get(), queryId);
         }
-        return StatementProxy.relay(reply);
+        return reply;
     }
 }

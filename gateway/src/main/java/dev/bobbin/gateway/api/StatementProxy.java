@@ -39,6 +39,7 @@ import dev.bobbin.http.protocol.DatetimeCapability;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.ServerInfo;
+import dev.bobbin.http.protocol.StatementEffect;
 import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.http.protocol.SubmissionTokens;
 import io.micrometer.core.instrument.Counter;
@@ -257,7 +258,7 @@ public final class StatementProxy {
             cluster.recordHeldRequest();
             return createHoldReply(
                     call,
-                    cluster.getLiveQueries().hasLeftQueue(call.getQueryId()) ? "RUNNING" : "QUEUED",
+                    cluster.getLiveQueries().hasStarted(call.getQueryId()) ? "RUNNING" : "QUEUED",
                     cluster.getLeader().getOutageDuration(),
                     GatewayErrorCode.CLUSTER_UNAVAILABLE,
                     "Cluster " + cluster.getId() + " has no leader");
@@ -404,8 +405,11 @@ public final class StatementProxy {
     private HttpReply cancelById(HttpCall call, Principal principal, @Nullable String slug)
             throws InterruptedException {
         HttpReply reply = canceler.cancelQuery(call.getQueryId(), slug, principal);
-        // The client protocol does not report that a cancel came too late.
-        return reply.status() == HttpStatus.CONFLICT_409 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204) : reply;
+        // In the client protocol, the cancel of a finished read only closes it.
+        return reply.status() == HttpStatus.CONFLICT_409
+                        && !reply.headers().contains(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name())
+                ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
+                : relay(reply);
     }
 
     /** Only a queued query, or one whose cluster this gateway does not know, needs the store. */

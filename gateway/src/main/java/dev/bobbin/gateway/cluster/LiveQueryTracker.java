@@ -136,10 +136,10 @@ public final class LiveQueryTracker {
         return queries.containsKey(queryId);
     }
 
-    /** Returns whether a listing has shown the query in a state after {@code QUEUED}. */
-    public synchronized boolean hasLeftQueue(QueryId queryId) {
+    /** Returns whether a listing has shown the query in a state that follows its logged start. Planning can precede that. */
+    public synchronized boolean hasStarted(QueryId queryId) {
         QuerySummary query = queries.get(queryId);
-        return query != null && !query.state().equals("QUEUED");
+        return query != null && (query.state().equals("RUNNING") || query.hasEnded());
     }
 
     public synchronized boolean isUnfinished(QueryId queryId) {

@@ -96,6 +96,8 @@ class SchemaMigrationTest {
                 }
             }
         }
-        assertThat(directory).isDirectoryNotContaining("glob:**.{corrupt,replaced}-*");
+        if (fileNames.startsWith(EmbeddedStore.FILE_NAME)) {
+            assertThat(directory).isDirectoryNotContaining("glob:**.{corrupt,replaced}-*");
+        }
     }
 }

@@ -221,4 +221,18 @@ class GatewayFailoverTest {
         assertThat(client.pollForRows(held).requiredAt("/data/0/0").asString()).isEqualTo(getId(submission));
         assertThat(deployment.getQuery(submission).started).isTrue();
     }
+
+    @Test
+    void aCancellationThatComesTooLateForAWriteIsRefused() {
+        start(Map.of());
+        JsonNode write = client.poll(client.post("INSERT"));
+        JsonNode read = client.poll(client.post("wait"));
+        cluster.releaseAll();
+
+        Map.of(write, 409, read, 204).forEach((response, expectedStatus) -> {
+            JsonNode attachment = client.post("CALL system.runtime.attach_query('" + getId(response) + "')");
+            assertThat(client.getStatus("DELETE", getNextPath(attachment))).isEqualTo(expectedStatus);
+            assertThat(client.getStatus("DELETE", getNextPath(response))).isEqualTo(expectedStatus);
+        });
+    }
 }

@@ -413,6 +413,18 @@ class StoreFailureTest {
     }
 
     @Test
+    void aLimitedUserDoesNotOvertakeAnAcknowledgedQueryWithoutTheStore() throws SQLException {
+        RawClient first = deployment.startReadyGateway("first");
+        first.sendForJson("PUT", "/api/v1/routing-rules", "{\"userLimits\": [{\"maxLiveQueries\": 1}]}");
+        first.readLastPage(first.post("CALL system.runtime.submit_query('wait')"));
+        deployment.stopGateway("first");
+        executeInStore("ALTER TABLE queued_query RENAME COLUMN position_number TO unreadable");
+
+        assertThat(RawClient.getId(deployment.startReadyGateway("second").post("pages 2")))
+                .endsWith("_gateway");
+    }
+
+    @Test
     void aGatewayKeepsTheCancellationsOfAClusterThatOnlyOthersKnow() {
         try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
             database.update("INSERT INTO pending_cancellation VALUES ('q_c2', '/v1/query/q_c2/cancel', '')");

@@ -53,10 +53,10 @@ final class GatewayConnection implements AutoCloseable {
     }
 
     JsonNode fetch(String user, String path, HttpRequest.Builder request) throws IOException, InterruptedException {
-        return Json.MAPPER.readTree(send(user, path, request, 200));
+        return Json.MAPPER.readTree(send(user, path, request, Set.of(200)).body());
     }
 
-    String send(String user, String path, HttpRequest.Builder builder, int expectedStatus)
+    HttpResponse<String> send(String user, String path, HttpRequest.Builder builder, Set<Integer> expectedStatuses)
             throws IOException, InterruptedException {
         builder.header("X-Trino-User", user).timeout(REQUEST_TIMEOUT);
         long deadlineMillis = Interval.readClockMillis() + RETRY_TIMEOUT.toMillis();
@@ -81,8 +81,8 @@ final class GatewayConnection implements AutoCloseable {
             } finally {
                 exchange.cancel(true);
             }
-            if (response != null && response.statusCode() == expectedStatus) {
-                return response.body();
+            if (response != null && expectedStatuses.contains(response.statusCode())) {
+                return response;
             }
             if (response != null && (isLastTry || !RETRIED_STATUSES.contains(response.statusCode()))) {
                 throw new IOException("%s returned %d: %s".formatted(request, response.statusCode(), response.body()));

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** Runs one query through the client protocol directly, so that it can fetch a page again and cancel at any request. */
@@ -56,17 +57,24 @@ record ProtocolClient(GatewayConnection connection, ClientQuery query, Recorder 
                             .header("X-Trino-Session", session));
             recordStatus(response);
             List<String> pagePaths = new ArrayList<>();
+            int cancelStatus = 0;
             for (int pollIndex = 0; response.has("nextUri"); pollIndex++) {
                 String path = getNextPath(response);
                 if (pollIndex == behavior.cancelPollIndex()) {
                     recorder.recordCancel(CancellationOutcome.SENT);
-                    connection.send(query.user(), path, HttpRequest.newBuilder().DELETE(), 204);
+                    cancelStatus = connection
+                            .send(
+                                    query.user(),
+                                    path,
+                                    HttpRequest.newBuilder().DELETE(),
+                                    isWrite() ? Set.of(204, 409) : Set.of(204))
+                            .statusCode();
                 }
                 response = poll(path);
                 recordStatus(response);
                 if (behavior.cancelPollIndex() >= 0
                         && pollIndex >= behavior.cancelPollIndex()
-                        && contradictsCancel(response, behavior)) {
+                        && contradictsCancel(response, behavior, cancelStatus)) {
                     recorder.recordCancel(CancellationOutcome.IGNORED);
                 }
                 if (!response.path("data").isEmpty()) {
@@ -95,18 +103,24 @@ record ProtocolClient(GatewayConnection connection, ClientQuery query, Recorder 
         }
     }
 
-    /** After a cancel, a leader may report only an error, a result that was already saved, or a commit that had begun. */
-    private boolean contradictsCancel(JsonNode response, Behavior behavior) {
+    /** After a cancel, a leader may report only an error, a result that was already saved, or after status 409 a commit. */
+    private boolean contradictsCancel(JsonNode response, Behavior behavior, int cancelStatus) {
         JsonNode statistics = response.required("stats");
         if (response.has("error") || statistics.required("elapsedTimeMillis").asLong() == 0) {
             return false;
         }
         int savedTaskCount = statistics.required("completedSplits").asInt();
-        boolean committing = (query.sql().startsWith("INSERT") || query.sql().startsWith("MERGE"))
+        boolean committing = isWrite()
                 && savedTaskCount > 0
                 && savedTaskCount == statistics.required("totalSplits").asInt();
         // A query starts at its first poll.
-        return behavior.cancelPollIndex() == 0 || !(response.has("columns") || committing);
+        return behavior.cancelPollIndex() == 0
+                || (isWrite() && cancelStatus == 204 && response.has("columns"))
+                || !(response.has("columns") || committing);
+    }
+
+    private boolean isWrite() {
+        return query.sql().startsWith("INSERT") || query.sql().startsWith("MERGE");
     }
 
     private void holdPage(String path, Duration holdTime) throws IOException, InterruptedException {

@@ -41,6 +41,9 @@ public final class ChangeCommitter {
     /** A new leader looks for the outcome at least this long, even if the timeout has passed without a leader. */
     private static final long MIN_RESUMED_COMMIT_MILLIS = 60_000;
 
+    /** A new leader begins no commit of a gateway's statement for this long, so that the cancels held during the failover come first. */
+    private static final long HELD_CANCEL_DELAY_MILLIS = 1000;
+
     private static final long PRIORITY_CHECK_INTERVAL_MILLIS = 100;
 
     private static final class Commit {
@@ -63,6 +66,7 @@ public final class ChangeCommitter {
     private final Consumer<Query> timeLimitCheck;
     private final LogWitnesses witnesses;
     private final CommitPriorities priorities;
+    private final long termStartMillis;
     private final Function<Query, CompletableFuture<QueryFinished>> runDescriber;
     private final Map<QueryId, Commit> commits = new LinkedHashMap<>();
 
@@ -81,6 +85,7 @@ public final class ChangeCommitter {
         this.catalogs = catalogs;
         this.timeLimitCheck = timeLimitCheck;
         this.witnesses = witnesses;
+        termStartMillis = context.getMillis();
         priorities =
                 new CommitPriorities(getMaxPriorityMillis(), context.getState().getQueries());
     }
@@ -122,8 +127,9 @@ public final class ChangeCommitter {
         Query query = commit.query;
         if (!query.hasEnded()
                 && context.getMillis() < latestMillis
-                && priorities.mustWait(
-                        query.getId(), getChange(query).plan().handle().target(), context.getMillis())) {
+                && (mayHaveHeldCancel(query)
+                        || priorities.mustWait(
+                                query.getId(), getChange(query).plan().handle().target(), context.getMillis()))) {
             context.schedule(
                     query.getId(),
                     PRIORITY_CHECK_INTERVAL_MILLIS,
@@ -131,6 +137,12 @@ public final class ChangeCommitter {
         } else {
             callCatalog(commit);
         }
+    }
+
+    private boolean mayHaveHeldCancel(Query query) {
+        return !query.isCommitting()
+                && query.getRegistration().gatewayWaitMillis() != null
+                && context.getMillis() < termStartMillis + HELD_CANCEL_DELAY_MILLIS;
     }
 
     private void callCatalog(Commit commit) {
