@@ -9,3 +9,4 @@
 - **Failed attempts:** Two designs were rejected without being built. Acknowledging only what a leader has logged removes the wait, but Java clients ignore the status, so canceled writes would commit after ordinary failovers. Letting the other gateways revoke a silent one's right in each cluster's log shortens the hour, but not to zero, and stops all commits if that gateway is then the only one left.
 - **Cost:** As in the symptom.
 - **Test:** `CommitGateTest.aDetachedWriteCommitsWithoutAGateway` and `StoreFailureTest.aCancellationWithoutALeaderIsAcknowledgedAfterAGatewayHasDied` are expected failures.
+- **Closed later:** With [one owner](../one-owner.md), only a log acknowledges a cancel, so no commit needs a gateway.

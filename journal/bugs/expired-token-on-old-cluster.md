@@ -8,3 +8,4 @@
 - **Cost:** One more request to a 0.2.0 leader for each poll with expired credentials.
 - **Open:** The summary lacks the prepared statements, and the gateway does not look inside `EXECUTE IMMEDIATE`. A prepared `EXPLAIN ANALYZE` of a write on a 0.2.0 cluster therefore gets 401 after its commit, as every write does in 0.2.0.
 - **Test:** `GatewaySecurityTest.anExpiredTokenHasTheSameAccessOnALegacyCluster`. The open case is an expected failure.
+- **Closed later:** With [one owner](../one-owner.md), such a prepared statement gets `COMMIT_OUTCOME_UNKNOWN` instead of 401.

@@ -9,3 +9,4 @@
 - **Open:** A cancel that reaches neither the store nor a leader before the statement's registration is only on its gateway's disk, and gets status 503. The other gateways cannot tell that gateway's death from the death of one without a cancel, so they would have to hold every waiting detached statement until it returns.
 - **Cost:** Waiting detached queries start 10 s after an outage of the store.
 - **Test:** `StoreFailureTest`.
+- **Closed later:** With [one owner](../one-owner.md), a waiting statement never starts without its client, and the logs confirm a cancel during an outage of the store.

@@ -10,3 +10,4 @@
 - **Cost:** None, since nothing changed.
 - **Test:** `StoreFailureTest.aHeartbeatWithoutALeaderDoesNotWaitForAStalledStore`, an expected failure. It shows the wait with a locked
   SQLite file, not the missing timeout.
+- **Closed later:** With [one owner](../one-owner.md), no poll or heartbeat is stored, and a read of the queue has a timeout of 8 s.

@@ -10,3 +10,4 @@
 - **Third fix:** A snapshot of the store together with every data directory still started such a statement. The gateways now copy those IDs to every cluster's log, as tombstones: before they acknowledge a cancel or start a statement, and again for each new leader. A cluster refuses to register a statement that has one. It keeps the latest 20,000. This costs a log entry in each cluster for each detached statement that waited, and up to 3 s for its cancel while a leader stalls.
 - **Open:** The statement still starts on a cluster that was emptied or restored too, or had no leader between the cancel and the loss of the gateways' disks. That cluster and the gateways then hold no record of it, so they cannot tell the restore from a restart, which the queue must survive.
 - **Test:** `StoreFailureTest`, `SharedPostgresStoreIT`, `ClusterStateTest`, `UnattendedQueryIT`.
+- **Closed later:** With [one owner](../one-owner.md), only the submitter's poll starts a statement, and the detection of restores is gone.

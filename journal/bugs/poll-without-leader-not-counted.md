@@ -18,3 +18,4 @@
 - **Test:** `GatewayFailoverTest.reportsTheRequestsThatReachedNoLeaderAfterGatewayRestart`, `FailoverTest.clientWhoseLastPollReachedNoLeaderKeepsItsTimeout`,
   `requestThatALeaderAnswersJustBeforeItsCrashRestartsTheClientTimeout` and `outageOfTheGatewaysDelaysAnAbandonmentForALimitedTime`.
   `StoreFailureTest.aPollThatReachesNeitherTheStoreNorALeaderOutlastsItsGateway` is an expected failure.
+- **Closed later:** With [one owner](../one-owner.md), a gateway has the leader restart all client timeouts after an outage and at its start.

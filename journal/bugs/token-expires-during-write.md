@@ -8,3 +8,4 @@
 - **Cost:** The holder of both the URL and the old credentials sees a write's progress and row count. Removing a user no longer makes their running writes fail after five minutes, so kill those.
 - **Open:** A gateway that never saw a since revoked password or key, as after its restart, answers 401 while the write goes on. It cannot tell that request from a stranger's.
 - **Test:** `GatewaySecurityTest`, `UnattendedQueryIT.theLeaderReportsTheEffectOfAStatement`. The open case is an expected failure for a password and for a signing key.
+- **Closed later:** With [one owner](../one-owner.md), a receipt in the URL identifies revoked credentials to any gateway.

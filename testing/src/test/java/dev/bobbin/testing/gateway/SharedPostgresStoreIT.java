@@ -73,7 +73,10 @@ class SharedPostgresStoreIT {
             client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
             client.poll(client.withHeader("X-Trino-Session", "detached=true").post("pages 1"));
             deployment.stopGateway("first");
-            statement.execute("ALTER TABLE queued_query RENAME TO backup; CREATE TABLE queued_query AS TABLE backup");
+            statement.execute(
+                    "ALTER TABLE queued_query RENAME TO backup; CREATE TABLE queued_query (LIKE backup INCLUDING ALL)");
+            statement.execute(
+                    "INSERT INTO queued_query (query_id, query_json) SELECT query_id, query_json FROM backup");
 
             RawClient restored = deployment.startReadyGateway("first");
             restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
