@@ -1,21 +1,20 @@
-# A worker on another host missed a replacement of equal size and time (partly open)
+# A worker on another host missed a replacement of equal size and time
 
 - **Found by:** An independent tester of the file connectors.
 - **Symptom:** A query could read two versions of one file.
-- **Cause:** Only the listing host compared the status change time, since another host may have a copy.
-- **Fix:** Other hosts compare it too if the file is on NFS, Lustre, CephFS or GPFS.
-- **Second fix:** Each process notes the time of its first scan of a catalog's files for a statement (`FilesCatalog.beginScan`), and refuses
-  a file whose status change time is later. On a local disk both times are from one clock, so skew between hosts refuses nothing. With a
-  worker under another host name, a scan of 12 million rows returned rows of both versions before, and fails with FILE_CHANGED now.
-- **Still open:** A replacement between the listing and that worker's first scan for the statement, as after its restart.
-- **Why metadata cannot fix the rest:** A worker that first opens a replaced file sees the listed size and modification time, and another
-  status change time. So does a worker with a faithful copy, which must be read. The order of that time and the query's start decides
-  nothing: the hosts' clocks can differ, and the replacement can also precede the query on one host and follow it on another. The same holds
-  for a file system that may report the time differently on each client. Only the content tells them apart, and the listing has no checksum
-  of it unless the coordinator reads the whole table before each query's first task.
-- **Failed attempts:** None. Comparing inode numbers to recognize a shared file was rejected, because cloned disks have equal ones. Asking
-  the listing host whether its file has changed was not built, since it cannot decide the open case: its own file is unchanged both in
-  `anotherHostAcceptsItsOwnCopy` and in `anotherHostNoticesAReplacementOfItsOwnCopy`, which differ only in the content of the worker's copy.
-- **Cost:** A `chmod` or a new copy of a file during a query can fail it on any host.
-- **Test:** `LocalFileVersionsTest`, in which `anotherHostNoticesAReplacementOfItsOwnCopy` is expected to fail. It substitutes the type of
-  the file system; no real network mount was tried.
+- **Cause:** Only the listing host compared the status change time, since another host may have a copy. No metadata tells a replaced file
+  from a faithful copy.
+- **Fix:** The listing coordinator chooses one of two rules for a table. On a shared file system, every host compares the status change
+  time. Otherwise each attempt reports a hash of each whole file, the log keeps the first (`FilesRead`), and a second one fails the query. A
+  split also carries the hash of the footer or first rows that the planner used.
+
+| Option | Result |
+|---|---|
+| Refuse a file that changed after the worker's first scan for the query (0.3.0) | Missed a replacement before that scan. Deleted. |
+| Hash only the Parquet footer, or sampled blocks | Files with the rows 1, 2, 4 and 1, 3, 4 have identical footers. |
+| Hash only the bytes that an attempt reads | Attempts read disjoint ranges, so nothing could be compared. |
+| Hash only where the status change time differs from the listed one | A worker on the listing host reports nothing to compare with, and after a failover no coordinator can supply it. |
+| Always hash | On a network file system, each of a file's readers would fetch all its columns and row groups. |
+| Report a shared input's files only from the attempt that loads them | That attempt can lose while others use its rows, so all report them. The leader logs only new ones. |
+
+- **Test:** `LocalFileVersionsTest`, `AttemptFilesTest` and `ClusterStateTest`. No real network mount was tried.

@@ -4,108 +4,131 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.bobbin.core.session.Session;
+import dev.bobbin.connectors.files.FilesCatalog;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.ScanProgressListener;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
-import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Function;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** A file is replaced by one of equal size and modification time. */
 class LocalFileVersionsTest {
+    /** It ends far beyond the rows that the planner inspects, in a second chunk. */
+    private static final String CSV_TEXT = "n\n" + "1000000\n".repeat(600_000);
+
+    @TempDir
+    Path root;
+
+    private final List<FileFingerprint> fingerprints = new ArrayList<>();
     private Path file;
-    private String remoteVersion;
+    private Catalog catalog;
+    private Table table;
 
-    @BeforeEach
-    void listFileOnAnotherHost(@TempDir Path root) throws IOException {
-        file = Files.writeString(root.resolve("a.csv"), "1");
-        remoteVersion = LocalFileVersions.readListedVersion(file, Files.readAttributes(file, BasicFileAttributes.class))
-                .replace("@", "@remote");
+    @Test
+    void anotherHostNoticesAReplacementOnASharedFileSystem() throws IOException {
+        listFile("a.csv", "n\n1\n", true);
+        assertThat(scanFirstSplit(table.getHandle())).hasSize(1);
+        rewriteFile("n\n2\n");
+
+        assertThatThrownBy(() -> scanFirstSplit(getRemoteHandle())).hasMessageContaining("a.csv changed");
+        assertThat(fingerprints).isEmpty();
     }
 
     @Test
-    void anotherHostNoticesAReplacementOfEqualSizeAndTimeOnASharedFileSystem() throws IOException {
-        Set<String> sharedTypes = Set.of(Files.getFileStore(file).type());
-        assertThat(hasVersion(file, remoteVersion, sharedTypes)).isTrue();
+    void theFingerprintOfACopyDependsOnAllOfItsContent() throws IOException {
+        listFile("a.csv", CSV_TEXT + "1\n", false);
+        List<List<Value>> rows = scanFirstSplit(table.getHandle());
+        rewriteFile(CSV_TEXT + "1\n");
+        assertThat(scanFirstSplit(getRemoteHandle())).isEqualTo(rows);
+        rewriteFile(CSV_TEXT + "2\n");
+        assertThat(scanFirstSplit(getRemoteHandle())).isEqualTo(rows);
 
-        rewriteFile("2");
-
-        assertThat(hasVersion(file, remoteVersion, sharedTypes)).isFalse();
+        assertThat(fingerprints).extracting(FileFingerprint::location).containsOnly(file.toString());
+        assertThat(fingerprints.getFirst()).isEqualTo(fingerprints.get(1)).isNotEqualTo(fingerprints.get(2));
+        assertThatThrownBy(() -> scanFirstSplit(table.getHandle())).hasMessageContaining("a.csv changed");
     }
 
     @Test
-    void anotherHostAcceptsItsOwnCopy() throws IOException {
-        rewriteFile("1");
-
-        assertThat(hasVersion(file, remoteVersion, Set.of())).isTrue();
-    }
-
-    @Test
-    @ExpectedFailure("file-replaced-with-equal-size-and-time")
     void anotherHostNoticesAReplacementOfItsOwnCopy() throws IOException {
-        rewriteFile("2");
+        listFile("a.csv", "n\n1\n", false);
+        rewriteFile("n\n2\n");
 
-        assertThat(hasVersion(file, remoteVersion, Set.of())).isFalse();
+        assertThatThrownBy(() -> scanFirstSplit(getRemoteHandle())).hasMessageContaining("a.csv changed");
     }
 
     @Test
-    void anotherHostNoticesAReplacementAfterItsFirstScanOfTheQuery(@TempDir Path root) throws IOException {
-        file = Files.writeString(Files.createDirectories(root.resolve("s/t")).resolve("a.csv"), "n\n1\n");
-        Catalog catalog = Scans.createFilesCatalog(root);
-        Table table = Scans.getTable(catalog, "s", "t");
-        ScanRequest request = ScanRequest.ofColumns(table.getColumns());
-        Split split = changeListingHost(
-                table.listSplits(request.columns(), Expression.TRUE).getFirst());
-        rewriteFile("n\n1\n");
-        Function<Session, List<List<Value>>> scan = session ->
-                Scans.readRows(catalog.openSplit(catalog.beginScan(session, table.getHandle()), split, request));
-        assertThat(scan.apply(Scans.SESSION)).containsExactly(List.of(Value.of(1)));
+    void aParquetCopyNeedsThePlannedFooterAndReportsOtherRows() throws Exception {
+        listFile("a.parquet", createParquetText("1, 2, 4"), false);
+        assertThat(scanFirstSplit(getRemoteHandle())).contains(List.of(Value.of(2)));
+        rewriteFile(createParquetText("1, 3, 4"));
+        assertThat(scanFirstSplit(getRemoteHandle())).contains(List.of(Value.of(3)));
+        assertThat(fingerprints).hasSize(2).doesNotHaveDuplicates();
 
-        // The file system's clock can be one tick behind.
-        FileTime scanTime = FileTime.from(Instant.now());
-        do {
-            rewriteFile("n\n2\n");
-        } while (((FileTime) Files.getAttribute(file, "unix:ctime")).compareTo(scanTime) <= 0);
-
-        assertThatThrownBy(() -> scan.apply(Scans.SESSION)).hasMessageContaining("a.csv changed");
-        assertThat(scan.apply(Session.of("test", null, null, 1))).containsExactly(List.of(Value.of(2)));
+        rewriteFile(createParquetText("1, 3, 5"));
+        assertThatThrownBy(() -> scanFirstSplit(getRemoteHandle())).hasMessageContaining("a.parquet changed");
     }
 
-    /** Replaces the first digit of the host's tag in the file's version. */
-    private static Split changeListingHost(Split split) {
-        byte[] payload = new String(split.payload(), ISO_8859_1)
-                .replaceFirst("(\\d{10}@)\\p{XDigit}", "$1x")
+    private String createParquetText(String values) throws Exception {
+        Path output = root.resolve("output.parquet");
+        DuckDb.execute("COPY (SELECT unnest([%s]) AS n) TO '%s' (COMPRESSION uncompressed)".formatted(values, output));
+        return Files.readString(output, ISO_8859_1);
+    }
+
+    private void listFile(String name, String content, boolean isShared) throws IOException {
+        file = Files.writeString(Files.createDirectories(root.resolve("s/t")).resolve(name), content, ISO_8859_1);
+        catalog = new FilesCatalog(
+                "files", new LocalStorage(), root.toString(), new FooterCache(), MountChecks.NONE, isShared);
+        table = Scans.getTable(catalog, "s", "t");
+    }
+
+    /** Returns the handle as if another host had listed the table. */
+    private TableHandle getRemoteHandle() {
+        String hostId = LocalFileVersions.HOST_ID;
+        byte[] payload = new String(table.getHandle().payload(), ISO_8859_1)
+                .replace(hostId, "x".repeat(hostId.length()))
                 .getBytes(ISO_8859_1);
-        assertThat(payload).isNotEqualTo(split.payload());
-        System.arraycopy(payload, 0, split.payload(), 0, payload.length);
-        return split;
+        return new TableHandle("files", "s", "t", payload);
     }
 
-    /** Keeps the modification time, and changes the status change time. */
+    private List<List<Value>> scanFirstSplit(TableHandle handle) {
+        ScanRequest request =
+                new ScanRequest(table.getColumns(), List.of(0), List.of(), Expression.TRUE, new ScanProgressListener() {
+                    @Override
+                    public void recordInput(int rowCount) {}
+
+                    @Override
+                    public void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {
+                        fingerprints.add(fingerprint.get());
+                    }
+                });
+        return Scans.readRows(catalog.openSplit(
+                handle, table.listSplits(request.columns(), Expression.TRUE).getFirst(), request));
+    }
+
+    /** Keeps the size and the modification time, and changes the status change time. */
     private void rewriteFile(String content) throws IOException {
+        assertThat(file).hasSize(content.length());
         FileTime modificationTime = Files.getLastModifiedTime(file);
         Object changeTime = Files.getAttribute(file, "unix:ctime");
         do {
-            Files.setLastModifiedTime(Files.writeString(file, content), modificationTime);
+            Files.setLastModifiedTime(Files.writeString(file, content, ISO_8859_1), modificationTime);
         } while (Files.getAttribute(file, "unix:ctime").equals(changeTime));
-    }
-
-    private static boolean hasVersion(Path file, String version, Set<String> sharedTypes) throws IOException {
-        return LocalFileVersions.hasVersion(
-                file, Files.readAttributes(file, BasicFileAttributes.class), version, sharedTypes);
     }
 }

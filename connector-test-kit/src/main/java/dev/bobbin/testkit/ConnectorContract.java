@@ -96,8 +96,7 @@ public abstract class ConnectorContract {
     @Test
     void workerNeedsOnlyTheEncodedHandleAndSplits() {
         Catalog worker = fixture.catalogFactory().get();
-        TableHandle handle = worker.beginScan(
-                Scans.SESSION, RecordCodec.decode(RecordCodec.encode(table.getHandle()), TableHandle.class));
+        TableHandle handle = RecordCodec.decode(RecordCodec.encode(table.getHandle()), TableHandle.class);
         List<Split> splits = table.listSplits(columns, Expression.TRUE);
         assertThat(Scans.readRows(new ReadAheadSource(
                         splits, split -> worker.openSplit(handle, split, ScanRequest.ofColumns(columns)))))

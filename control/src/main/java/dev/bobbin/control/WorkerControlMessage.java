@@ -5,6 +5,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.serialization.Format;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.rpc.Protocol;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
@@ -100,6 +101,7 @@ public sealed interface WorkerControlMessage {
             SavedObject output,
             boolean hedged,
             InlineCopy inlineCopy,
+            List<FileFingerprint> files,
             AttemptStatistics statistics)
             implements AttemptResult {}
 

@@ -50,14 +50,17 @@ import dev.bobbin.plan.node.Unnest;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.node.Window;
 import dev.bobbin.plan.stage.ExchangeSlice;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
+import dev.bobbin.spi.ScanProgressListener;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Turns a plan into operators, for one task or one piece of a shared input. No input is opened before it is read. */
 final class OperatorTree {
@@ -229,10 +232,18 @@ final class OperatorTree {
         }
         ScanCounter counter = new ScanCounter(splits, task.getEnvironment());
         return Sources.defer(() -> counter.wrapScan(ScanOperator.open(
-                scan, splits, filters.stream().map(this::resolveFilter).toList(), task, rowCount -> {
-                    counter.addRows(rowCount);
-                    scannedRowListener.accept(rowCount);
-                    task.yieldIfNeeded();
+                scan, splits, filters.stream().map(this::resolveFilter).toList(), task, new ScanProgressListener() {
+                    @Override
+                    public void recordInput(int rowCount) {
+                        counter.addRows(rowCount);
+                        scannedRowListener.accept(rowCount);
+                        task.yieldIfNeeded();
+                    }
+
+                    @Override
+                    public void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {
+                        task.getEnvironment().recordFile(split, fingerprint);
+                    }
                 })));
     }
 

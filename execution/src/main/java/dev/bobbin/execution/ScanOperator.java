@@ -73,9 +73,8 @@ public final class ScanOperator {
             return Sources.concatenate(splits.size(), index -> SavedRows.openSplit(splits.get(index), request));
         }
         Catalog catalog = environment.getCatalogs().getCatalog(table.catalog());
-        TableHandle scanned = catalog.beginScan(environment.getSession(), table);
-        Function<Split, BatchSource> opener = split -> catalog.openSplit(scanned, split, request);
-        return switch (catalog.getReadLatency(scanned)) {
+        Function<Split, BatchSource> opener = split -> catalog.openSplit(table, split, request);
+        return switch (catalog.getReadLatency(table)) {
             case NONE -> Sources.concatenate(splits.size(), index -> opener.apply(splits.get(index)));
             case DISK -> new ReadAheadSource(splits, opener);
             case NETWORK -> new ReadAheadSource(splits, opener, environment::awaitStorage);

@@ -6,43 +6,46 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The {@link FileEntry#version} of local files. That of a listed file includes its status change time, because a replacement can keep
- * the size and the modification time. Another host compares that part only on a network file system, since it may have a copy otherwise.
- * It also refuses a file whose status has changed since its own first scan for the query, which needs no other host's clock.
+ * the size and the modification time. A copy on another host has another one.
  */
 public final class LocalFileVersions {
-    private static final String HOST_TAG =
-            "@" + Integer.toHexString(readHostId().hashCode()) + ":";
+    /** Equal in all processes of one host. */
+    public static final String HOST_ID = Integer.toHexString(readHostId().hashCode());
 
     /** The file systems whose clients all see the server's status change time. */
     private static final ImmutableSet<String> NETWORK_FILE_SYSTEM_TYPES =
             ImmutableSet.of("nfs", "nfs4", "lustre", "ceph", "gpfs");
 
-    private static final char SCAN_START_SEPARATOR = '#';
+    private static final String SEPARATOR = ":";
 
     private LocalFileVersions() {}
 
-    /** Returns {@code file} with a version that any change after {@code startEpochNanos} of this host's clock ends, if it is local. */
-    public static FileEntry addScanStart(FileEntry file, long startEpochNanos) {
-        return LocalStorage.isLocalLocation(file.location())
-                ? new FileEntry(
-                        file.location(), file.sizeBytes(), file.version() + SCAN_START_SEPARATOR + startEpochNanos)
-                : file;
+    public static boolean isOnNetworkFileSystem(Path path) {
+        try {
+            return NETWORK_FILE_SYSTEM_TYPES.contains(Files.getFileStore(path).type());
+        } catch (IOException _) {
+            // A chroot can hide the mount table. Treating the files as copies is always correct.
+            return false;
+        }
     }
 
-    /** Reverts {@link #addScanStart}. */
-    public static FileEntry removeScanStart(FileEntry file) {
-        int index = file.version().indexOf(SCAN_START_SEPARATOR);
-        return index >= 0 && LocalStorage.isLocalLocation(file.location())
-                ? new FileEntry(
-                        file.location(), file.sizeBytes(), file.version().substring(0, index))
-                : file;
+    /** Returns the current version of this host's copy of a file that another host has listed. It keeps the size and modification time. */
+    public static FileEntry describeLocalCopy(FileEntry listed) {
+        try {
+            return new FileEntry(
+                    listed.location(),
+                    listed.sizeBytes(),
+                    listed.version().substring(0, listed.version().indexOf(SEPARATOR) + 1)
+                            + readChangeTimeNanos(
+                                    LocalStorage.findPath(listed.location()).orElseThrow()));
+        } catch (IOException e) {
+            throw LocalStorage.createReadError(listed, e);
+        }
     }
 
     static String getVersion(BasicFileAttributes attributes) {
@@ -50,43 +53,18 @@ public final class LocalFileVersions {
     }
 
     static String readListedVersion(Path path, BasicFileAttributes attributes) throws IOException {
-        return getVersion(attributes) + HOST_TAG + readChangeTimeNanos(path);
-    }
-
-    private static long readChangeTimeNanos(Path path) throws IOException {
-        return ((FileTime) Files.getAttribute(path, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+        return getVersion(attributes) + SEPARATOR + readChangeTimeNanos(path);
     }
 
     /** Returns whether the file at {@code path}, which has {@code attributes}, still has {@code version}. */
     static boolean hasVersion(Path path, BasicFileAttributes attributes, String version) throws IOException {
-        return hasVersion(path, attributes, version, NETWORK_FILE_SYSTEM_TYPES);
+        return version.isEmpty()
+                || version.equals(
+                        version.contains(SEPARATOR) ? readListedVersion(path, attributes) : getVersion(attributes));
     }
 
-    static boolean hasVersion(
-            Path path, BasicFileAttributes attributes, String version, Set<String> sharedFileSystemTypes)
-            throws IOException {
-        int index = version.indexOf(SCAN_START_SEPARATOR);
-        if (index >= 0) {
-            String listedVersion = version.substring(0, index);
-            return hasVersion(path, attributes, listedVersion, sharedFileSystemTypes)
-                    && !hasChangedSince(path, listedVersion, Long.parseLong(version.substring(index + 1)));
-        }
-        if (!version.contains("@")) {
-            return version.isEmpty() || version.equals(getVersion(attributes));
-        }
-        return version.startsWith(getVersion(attributes) + "@")
-                && (version.endsWith(":" + readChangeTimeNanos(path))
-                        || !(version.contains(HOST_TAG)
-                                || sharedFileSystemTypes.contains(
-                                        Files.getFileStore(path).type())));
-    }
-
-    /** The listed status change time, or one in the future, may be that of another clock. */
-    private static boolean hasChangedSince(Path path, String listedVersion, long startEpochNanos) throws IOException {
-        long changeTimeNanos = readChangeTimeNanos(path);
-        return changeTimeNanos > startEpochNanos
-                && !listedVersion.endsWith(":" + changeTimeNanos)
-                && !Instant.EPOCH.plusNanos(changeTimeNanos).isAfter(Instant.now());
+    private static long readChangeTimeNanos(Path path) throws IOException {
+        return ((FileTime) Files.getAttribute(path, "unix:ctime")).to(TimeUnit.NANOSECONDS);
     }
 
     /** The host name tells containers apart, and the boot ID hosts of one name. Without them, each process counts as a host. */

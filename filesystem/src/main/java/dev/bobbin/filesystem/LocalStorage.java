@@ -211,7 +211,7 @@ public final class LocalStorage implements FileStorage {
         }
     }
 
-    private static BobbinException createReadError(FileEntry file, IOException cause) {
+    static BobbinException createReadError(FileEntry file, IOException cause) {
         return cause instanceof NoSuchFileException
                 ? file.createMissingError(cause)
                 : FileStorage.createError("read", file.location(), cause);

@@ -128,11 +128,11 @@ class LocalListingTest {
         assertThat(storage.listFiles(root.toString())).hasSize(1).doesNotContain(original);
         assertThatThrownBy(() -> storage.openFile(original)).hasMessageContaining("changed");
 
-        FileEntry listedByOtherHost =
-                new FileEntry(original.location(), 1, original.version().replace("@", "@other"));
+        FileEntry listedByOtherHost = LocalFileVersions.describeLocalCopy(original);
         storage.openFile(listedByOtherHost).close();
         Files.setLastModifiedTime(file, FileTime.fromMillis(1));
-        assertThatThrownBy(() -> storage.openFile(listedByOtherHost)).hasMessageContaining("changed");
+        assertThatThrownBy(() -> storage.openFile(LocalFileVersions.describeLocalCopy(original)))
+                .hasMessageContaining("changed");
     }
 
     private Path writeFiles(String directoryName, String suffix, String text) throws IOException {

@@ -64,11 +64,6 @@ public interface Catalog {
         return Optional.empty();
     }
 
-    /** Returns the handle with which this process opens the splits of {@code table} for the statement of {@code session}. */
-    default TableHandle beginScan(Session session, TableHandle table) {
-        return table;
-    }
-
     /** Reads one split. Workers call this. A missing, changed or corrupt file raises an error that names it. */
     BatchSource openSplit(TableHandle table, Split split, ScanRequest request);
 

@@ -42,6 +42,7 @@ final class Attempt {
     private final WorkerContext context;
     private final StartAttempt command;
     private final WorkerStage stage;
+    private final AttemptFiles files;
     private final SpoolNodeRequest spoolNodeRequest = new SpoolNodeRequest();
     private final List<Runnable> failureActions = new ArrayList<>();
     private final Stopwatch blockedTime = Stopwatch.createUnstarted();
@@ -66,6 +67,7 @@ final class Attempt {
         this.context = context;
         this.command = command;
         this.stage = stage;
+        files = new AttemptFiles(stage.getSharedFiles());
     }
 
     AttemptId getId() {
@@ -74,6 +76,10 @@ final class Attempt {
 
     SpoolNodeRequest getSpoolNodeRequest() {
         return spoolNodeRequest;
+    }
+
+    AttemptFiles getFiles() {
+        return files;
     }
 
     WorkerStage getStage() {
@@ -268,7 +274,8 @@ final class Attempt {
             if (faults.failsAfterSaving()) {
                 throw AttemptEnvironment.createInjectedFailure(getId(), "after saving its output");
             }
-            return new AttemptSucceeded(getId(), output, writer.wasHedged(), writer.getInlineCopy(), getStatistics());
+            return new AttemptSucceeded(
+                    getId(), output, writer.wasHedged(), writer.getInlineCopy(), files.listFiles(), getStatistics());
         } catch (IOException
                 | RuntimeException
                 | OutOfMemoryError

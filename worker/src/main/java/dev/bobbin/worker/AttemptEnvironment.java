@@ -11,6 +11,8 @@ import dev.bobbin.execution.task.SpillSpace;
 import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
+import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.spi.registry.Catalogs;
 import java.io.IOException;
@@ -114,6 +116,11 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
     @Override
     public void recordScannedInput(long rowCount, long sizeBytes) {
         attempt.recordScannedInput(rowCount, sizeBytes);
+    }
+
+    @Override
+    public void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {
+        attempt.getFiles().addFile(inputs, split, fingerprint.get());
     }
 
     static BobbinException createInjectedFailure(AttemptId attemptId, String phase) {

@@ -8,6 +8,7 @@ import dev.bobbin.control.StageDescriptor;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.execution.StageExecution;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.client.InlineCopy;
@@ -16,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ final class WorkerStage {
     private final Fragment fragment;
 
     private final Session session;
+    private final Set<FileFingerprint> sharedFiles = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Map<Integer, InlineCopy>> inlineCopies;
     /** By input stage. The records are created on an attempt's thread, so that they never delay a heartbeat. */
     private volatile Map<Integer, Supplier<List<SavedObject>>> inputs;
@@ -79,6 +83,10 @@ final class WorkerStage {
         CompletableFuture<Void> replaced = winnerReplaced.get();
         return new SliceReader.Winners(
                 getWinners(inputStageId), inlineCopies.getOrDefault(inputStageId, Map.of()), replaced);
+    }
+
+    Set<FileFingerprint> getSharedFiles() {
+        return sharedFiles;
     }
 
     Session getSession() {

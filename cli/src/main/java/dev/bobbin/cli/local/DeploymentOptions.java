@@ -7,10 +7,14 @@ import dev.bobbin.cli.node.ProcessConfig;
 import dev.bobbin.cli.node.PropertyOptions;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.cli.support.CommandException;
+import dev.bobbin.connectors.files.FilesConnector;
 import dev.bobbin.core.config.ConfigKey;
+import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.config.Units;
 import dev.bobbin.core.net.LoopbackPorts;
+import dev.bobbin.spi.registry.CatalogConfig;
+import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spool.node.SpoolConfig;
 import dev.bobbin.worker.WorkerConfig;
 import java.nio.file.Files;
@@ -155,6 +159,16 @@ public final class DeploymentOptions {
             shared.put("catalog.iceberg.location", warehouseDirectory.toString());
         }
         shared.putAll(configured);
+        for (String catalog : CatalogLoader.findCatalogNames(Configuration.of(shared))) {
+            if ("files"
+                    .equals(shared.get(CatalogConfig.forCatalog(CatalogConfig.TYPE, catalog)
+                            .name()))) {
+                shared.putIfAbsent(
+                        CatalogConfig.forCatalog(FilesConnector.SHARED_FILE_SYSTEM, catalog)
+                                .name(),
+                        "true");
+            }
+        }
         for (ConfigKey<?> key : NodeConfig.KEYS) {
             if (shared.containsKey(key.name()) && !key.equals(NodeConfig.BIND_ADDRESS)) {
                 throw new CommandException(

@@ -12,6 +12,7 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalFileVersions;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.filesystem.RoutingStorage;
 import dev.bobbin.formats.parquet.FooterCache;
@@ -29,8 +30,6 @@ import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.io.MountChecks;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -39,6 +38,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exposes the directories {@code <root>/<schema>/<table>} as tables. Names from SQL are only compared with listed names
@@ -46,18 +46,20 @@ import java.util.stream.Collectors;
  */
 public final class FilesCatalog implements Catalog {
     private static final int MAX_CACHED_FILE_COUNT = 500_000;
-    private static final int MAX_CACHED_STATEMENT_COUNT = 10_000;
+
     /** The cache weight of a table's samples, where one file has weight 1. */
     private static final int TABLE_WEIGHT = 2000;
 
     /**
      * @param directory relative to the root
-     * @param scanStartEpochNanos see {@link TableDirectory}; it is 0 in a plan
+     * @param listingHostId see {@link TableDirectory}
      */
     record HandlePayload(
-            String directory, FileKind kind, TextOptions options, boolean hasHiddenPath, long scanStartEpochNanos) {}
-
-    private record StatementKey(long startEpochMillis, long randomSeed) {}
+            String directory,
+            FileKind kind,
+            TextOptions options,
+            boolean hasHiddenPath,
+            @Nullable String listingHostId) {}
 
     private record ListedTable(List<FileEntry> files, TableHandle handle, TableContents contents) {}
 
@@ -65,6 +67,8 @@ public final class FilesCatalog implements Catalog {
     private final FileStorage storage;
     private final String root;
     private final MountChecks mountChecks;
+    private final @Nullable Boolean isShared;
+    private final ContentHashes hashes;
     private final ParquetFormat parquet;
     private final Cache<String, ListedTable> tables = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_FILE_COUNT)
@@ -72,17 +76,24 @@ public final class FilesCatalog implements Catalog {
                     TABLE_WEIGHT + table.files().size())
             .build();
 
-    /** The time of each statement's first scan in this process, in nanoseconds since the epoch. */
-    private final Cache<StatementKey, Long> scanStarts =
-            Caffeine.newBuilder().maximumSize(MAX_CACHED_STATEMENT_COUNT).build();
-
-    /** @param root an absolute path or a URI, without a trailing slash */
-    public FilesCatalog(String name, FileStorage storage, String root, FooterCache footers, MountChecks mountChecks) {
+    /**
+     * @param root an absolute path or a URI, without a trailing slash
+     * @param isShared whether all hosts see the same local files; null to decide by the type of their file system
+     */
+    public FilesCatalog(
+            String name,
+            FileStorage storage,
+            String root,
+            FooterCache footers,
+            MountChecks mountChecks,
+            @Nullable Boolean isShared) {
+        this.isShared = isShared;
         this.mountChecks = mountChecks;
         this.name = name;
         this.storage = storage;
         this.root = root;
-        parquet = new ParquetFormat(storage, footers);
+        hashes = new ContentHashes(storage);
+        parquet = new ParquetFormat(storage, hashes, footers);
     }
 
     @Override
@@ -122,25 +133,6 @@ public final class FilesCatalog implements Catalog {
     }
 
     @Override
-    public TableHandle beginScan(Session session, TableHandle table) {
-        long startEpochNanos = scanStarts.get(
-                new StatementKey(session.startEpochMillis(), session.randomSeed()),
-                _ -> Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS));
-        HandlePayload payload = RecordCodec.decode(table.payload(), HandlePayload.class);
-        return new TableHandle(
-                table.catalog(),
-                table.schema(),
-                table.table(),
-                RecordCodec.encode(new HandlePayload(
-                        payload.directory(),
-                        payload.kind(),
-                        payload.options(),
-                        payload.hasHiddenPath(),
-                        startEpochNanos)),
-                table.pushdowns());
-    }
-
-    @Override
     public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
         HandlePayload payload = RecordCodec.decode(table.payload(), HandlePayload.class);
         return getFormat(payload.kind())
@@ -149,7 +141,7 @@ public final class FilesCatalog implements Catalog {
                                 root + "/" + payload.directory(),
                                 payload.options(),
                                 payload.hasHiddenPath(),
-                                payload.scanStartEpochNanos()),
+                                payload.listingHostId()),
                         split,
                         request);
     }
@@ -205,9 +197,10 @@ public final class FilesCatalog implements Catalog {
         }
         Map.Entry<FileKind, List<FileEntry>> data = Iterables.getOnlyElement(filesByKind.entrySet());
         UnreadableFiles unreadableFiles = new UnreadableFiles();
+        String listingHostId = mayHaveCopies(location) ? LocalFileVersions.HOST_ID : null;
         TableContents contents = getFormat(data.getKey())
                 .loadContents(
-                        new TableDirectory(location, declaration.textOptions()),
+                        new TableDirectory(location, declaration.textOptions(), false, listingHostId),
                         declaration,
                         data.getValue(),
                         unreadableFiles);
@@ -216,7 +209,7 @@ public final class FilesCatalog implements Catalog {
                 data.getKey(),
                 declaration.textOptions(),
                 !contents.getHiddenColumns().isEmpty(),
-                0));
+                listingHostId));
         ListedTable loaded = new ListedTable(files, new TableHandle(name, schema, table, payload), contents);
         if (!unreadableFiles.hasTransientFailure()) {
             tables.put(directory, loaded);
@@ -224,11 +217,17 @@ public final class FilesCatalog implements Catalog {
         return Optional.of(loaded);
     }
 
+    private boolean mayHaveCopies(String location) {
+        return LocalStorage.findPath(location)
+                .filter(path -> !(isShared == null ? LocalFileVersions.isOnNetworkFileSystem(path) : isShared))
+                .isPresent();
+    }
+
     private TableFormat getFormat(FileKind kind) {
         return switch (kind) {
             case PARQUET -> parquet;
-            case CSV -> new TextFormat(storage, CsvRecords::new);
-            case JSON_LINES -> new TextFormat(storage, (file, _, range) -> new JsonRecords(file, range));
+            case CSV -> new TextFormat(storage, hashes, CsvRecords::new);
+            case JSON_LINES -> new TextFormat(storage, hashes, (file, _, range) -> new JsonRecords(file, range));
         };
     }
 

@@ -10,9 +10,15 @@ import dev.bobbin.spi.registry.ConnectorContext;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates the catalogs whose tables are directories of Parquet, CSV or JSON files. */
 public final class FilesConnector implements Connector {
+    public static final ConfigKey<Boolean> SHARED_FILE_SYSTEM = ConfigKey.ofBoolean(
+            "catalog.<name>.shared-file-system",
+            null,
+            "Whether all nodes see the same local files of a files catalog. Otherwise each worker hashes a file before its first scan. Without this key, true on NFS, Lustre, CephFS and GPFS, and with `up`.");
+
     @Override
     public List<String> getCatalogTypes() {
         return List.of("files");
@@ -20,7 +26,8 @@ public final class FilesConnector implements Connector {
 
     @Override
     public List<ConfigKey<?>> getConfigKeys() {
-        return StorageConfig.KEYS;
+        return Stream.concat(StorageConfig.KEYS.stream(), Stream.of(SHARED_FILE_SYSTEM))
+                .toList();
     }
 
     @Override
@@ -34,6 +41,7 @@ public final class FilesConnector implements Connector {
                                 StorageConfig.createStorage(config),
                                 StorageConfig.getRoot(config),
                                 footers,
-                                context.getMountChecks())));
+                                context.getMountChecks(),
+                                config.findValue(SHARED_FILE_SYSTEM).orElse(null))));
     }
 }

@@ -17,7 +17,8 @@ import java.util.List;
 
 /** Directories of Parquet files. A split is one row group. */
 final class ParquetFormat implements TableFormat {
-    record RowGroupSplit(DataFile file, int rowGroupIndex) {}
+    /** @param footerHash that of the footer from which the plan has its row counts and pruning */
+    record RowGroupSplit(DataFile file, long footerHash, int rowGroupIndex) {}
 
     /** A data file with the metadata that its reader needs. */
     record ParquetFile(FileEntry entry, PartitionPath partition, ParquetFooter footer) {
@@ -33,9 +34,11 @@ final class ParquetFormat implements TableFormat {
     }
 
     private final FileStorage storage;
+    private final ContentHashes hashes;
     private final FooterCache footers;
 
-    ParquetFormat(FileStorage storage, FooterCache footers) {
+    ParquetFormat(FileStorage storage, ContentHashes hashes, FooterCache footers) {
+        this.hashes = hashes;
         this.storage = storage;
         this.footers = footers;
     }
@@ -65,9 +68,13 @@ final class ParquetFormat implements TableFormat {
         RowGroupSplit target = RecordCodec.decode(split.payload(), RowGroupSplit.class);
         FileEntry entry = directory.toEntry(target.file());
         ParquetFooter footer = footers.getFooter(storage, entry);
+        if (footer.contentHash() != target.footerHash()) {
+            throw entry.createChangedError();
+        }
         ParquetFooter.RowGroup rowGroup = footer.rowGroups().get(target.rowGroupIndex());
         List<ColumnBinding> bindings =
                 new ParquetFile(entry, directory.getPartition(entry), footer).bindColumns(request.columns());
-        return RowGroupSource.openScan(storage, entry, rowGroup, bindings, request);
+        BatchSource rows = RowGroupSource.openScan(storage, entry, rowGroup, bindings, request);
+        return directory.mayHaveCopies() ? hashes.addReport(rows, split, entry, request.progressListener()) : rows;
     }
 }

@@ -206,8 +206,8 @@ final class ParquetTable extends CountedTable implements TableContents {
             for (int index = 0; index < groups.size(); index++) {
                 ParquetFooter.RowGroup group = groups.get(index);
                 if (pruner.mayMatch(column -> bindings.get(column).getRange(group))) {
-                    ParquetFormat.RowGroupSplit target =
-                            new ParquetFormat.RowGroupSplit(directory.toDataFile(file.entry()), index);
+                    ParquetFormat.RowGroupSplit target = new ParquetFormat.RowGroupSplit(
+                            directory.toDataFile(file.entry()), file.footer().contentHash(), index);
                     Split split = new Split(
                             group.getSizeBytes(),
                             estimateReadSizeBytes(group, bindings),

@@ -6,16 +6,18 @@ import dev.bobbin.filesystem.LocalFileVersions;
 import dev.bobbin.formats.text.TextOptions;
 import dev.bobbin.spi.HiddenColumns;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's directory, with what every node needs to know of its declaration.
  *
- * @param scanStartEpochNanos see {@link LocalFileVersions#addScanStart}; 0 outside a scan
+ * @param listingHostId the host that listed the files, if others may have copies; null if all hosts see the same files
  */
-record TableDirectory(String location, TextOptions options, boolean hasHiddenPath, long scanStartEpochNanos) {
-    TableDirectory(String location, TextOptions options) {
-        this(location, options, false, 0);
-    }
+record TableDirectory(
+        String location,
+        TextOptions options,
+        boolean hasHiddenPath,
+        @Nullable String listingHostId) {
 
     /** Adds {@link HiddenColumns#PATH} to each file's partition, unless one of the table's {@code columns} has that name. */
     TableDirectory withHiddenColumns(List<Column> columns) {
@@ -23,7 +25,7 @@ record TableDirectory(String location, TextOptions options, boolean hasHiddenPat
                 location,
                 options,
                 columns.stream().noneMatch(column -> column.name().equals(HiddenColumns.PATH.name())),
-                scanStartEpochNanos);
+                listingHostId);
     }
 
     List<Column> getHiddenColumns() {
@@ -36,7 +38,13 @@ record TableDirectory(String location, TextOptions options, boolean hasHiddenPat
 
     FileEntry toEntry(DataFile file) {
         FileEntry entry = new FileEntry(location + "/" + file.path(), file.sizeBytes(), file.version());
-        return scanStartEpochNanos == 0 ? entry : LocalFileVersions.addScanStart(entry, scanStartEpochNanos);
+        return mayHaveCopies() && !LocalFileVersions.HOST_ID.equals(listingHostId)
+                ? LocalFileVersions.describeLocalCopy(entry)
+                : entry;
+    }
+
+    boolean mayHaveCopies() {
+        return listingHostId != null;
     }
 
     PartitionPath getPartition(FileEntry entry) {

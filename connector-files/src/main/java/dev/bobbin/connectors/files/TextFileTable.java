@@ -94,6 +94,7 @@ record TextFileTable(
                         index * rangeBytes, index == count - 1 ? RowRange.ALL.end() : (index + 1) * rangeBytes);
                 TextFormat.TextSplit split = new TextFormat.TextSplit(
                         directory.toDataFile(head.entry()),
+                        head.inspectedBytes(),
                         range,
                         pathColumns,
                         scannedSampledColumns,

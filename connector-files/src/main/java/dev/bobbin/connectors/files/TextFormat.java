@@ -39,6 +39,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Directories of CSV or JSON Lines files. A split is a range of one file, and types are inferred from the first rows of each file. */
 final class TextFormat implements TableFormat {
@@ -59,6 +60,7 @@ final class TextFormat implements TableFormat {
      */
     record TextSplit(
             DataFile file,
+            @Nullable InspectedBytes inspectedBytes,
             RowRange range,
             List<String> pathColumns,
             Map<String, TextColumn> sampledColumns,
@@ -72,10 +74,14 @@ final class TextFormat implements TableFormat {
      */
     record FileHead(
             FileEntry entry,
+            @Nullable InspectedBytes inspectedBytes,
             List<String> pathColumns,
             int inspectedRowCount,
             long estimatedRowCount,
             boolean complete) {}
+
+    /** The start of a file from which the plan has its columns. It is recorded only if other hosts may have copies. */
+    record InspectedBytes(long sizeBytes, long contentHash) {}
 
     private record Inspection(
             FileHead head, Map<String, TypeInference> columns, boolean hasUnnamedData, boolean hasDetectedHeader) {}
@@ -87,9 +93,11 @@ final class TextFormat implements TableFormat {
     }
 
     private final FileStorage storage;
+    private final ContentHashes hashes;
     private final RecordsOpener opener;
 
-    TextFormat(FileStorage storage, RecordsOpener opener) {
+    TextFormat(FileStorage storage, ContentHashes hashes, RecordsOpener opener) {
+        this.hashes = hashes;
         this.storage = storage;
         this.opener = opener;
     }
@@ -129,8 +137,9 @@ final class TextFormat implements TableFormat {
         TableSampler sampler = new TableSampler(heads.size(), index -> {
             FileHead head = heads.get(index);
             TextSplit split = new TextSplit(
-                    directory.toDataFile(head.entry()), RowRange.ALL, head.pathColumns(), Map.of(), false);
-            return new TableSampler.Part(head.inspectedRowCount(), column -> openFile(table, split, List.of(column)));
+                    directory.toDataFile(head.entry()), null, RowRange.ALL, head.pathColumns(), Map.of(), false);
+            return new TableSampler.Part(
+                    head.inspectedRowCount(), column -> openFile(table, head.entry(), split, List.of(column)));
         });
         return new TextFileTable(
                 columns, declaration.inferColumns(), sampledColumns, table, heads, unreadableFiles, sampler);
@@ -194,8 +203,17 @@ final class TextFormat implements TableFormat {
             List<String> pathColumns = partition.values().keySet().stream()
                     .filter(key -> !columns.containsKey(key))
                     .toList();
+            long readBytes = file.getReadBytes();
             return new Inspection(
-                    new FileHead(entry, pathColumns, rowCount, Math.round(rowCount / file.getReadFraction()), complete),
+                    new FileHead(
+                            entry,
+                            directory.mayHaveCopies()
+                                    ? new InspectedBytes(readBytes, hashes.hashPrefix(entry, readBytes, () -> {}))
+                                    : null,
+                            pathColumns,
+                            rowCount,
+                            Math.round(rowCount / file.getReadFraction()),
+                            complete),
                     columns,
                     columns.containsKey(CsvRecords.UNNAMED_COLUMN)
                             && !(records instanceof CsvRecords csv && csv.hasRowNumbers()),
@@ -217,14 +235,19 @@ final class TextFormat implements TableFormat {
 
     @Override
     public BatchSource openSplit(TableDirectory directory, Split split, ScanRequest request) {
-        return new FilteringScan(
-                openFile(directory, RecordCodec.decode(split.payload(), TextSplit.class), request.columns()), request);
+        TextSplit target = RecordCodec.decode(split.payload(), TextSplit.class);
+        FileEntry entry = directory.toEntry(target.file());
+        if (target.inspectedBytes() instanceof InspectedBytes(long sizeBytes, long contentHash)
+                && hashes.hashPrefix(entry, sizeBytes, () -> {}) != contentHash) {
+            throw entry.createChangedError();
+        }
+        BatchSource rows = new FilteringScan(openFile(directory, entry, target, request.columns()), request);
+        return directory.mayHaveCopies() ? hashes.addReport(rows, split, entry, request.progressListener()) : rows;
     }
 
-    private ColumnSource openFile(TableDirectory directory, TextSplit split, List<Column> columns) {
+    private ColumnSource openFile(TableDirectory directory, FileEntry entry, TextSplit split, List<Column> columns) {
         Set<String> columnNames = columns.stream().map(Column::name).collect(Collectors.toSet());
         Set<String> declaredNames = Set.copyOf(directory.options().columnNames());
-        FileEntry entry = directory.toEntry(split.file());
         PartitionPath partition = directory.getPartition(entry);
         TextFile file = new TextFile(storage, entry);
         try {

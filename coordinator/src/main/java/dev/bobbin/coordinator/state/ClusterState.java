@@ -47,6 +47,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayList;
@@ -349,6 +350,8 @@ public final class ClusterState {
             case TextDropped(QueryId queryId) -> findQuery(queryId).ifPresent(Query::dropText);
             case QueryExpired(QueryId queryId) ->
                 findQuery(queryId).filter(Query::canExpire).ifPresent(query -> expireQuery(query, effects));
+            case LogRecord.FilesRead(AttemptSummary attempt, List<FileFingerprint> files) ->
+                updateTask(attempt.attemptId(), (query, task) -> transitions.addFiles(query, task, attempt, files));
             case TaskCommitted(AttemptSummary attempt, SavedObject output) ->
                 updateTask(attempt.attemptId(), (query, task) -> transitions.commit(query, task, attempt, output));
             case AttemptEnded(AttemptSummary attempt) ->

@@ -8,6 +8,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.PlannedChange;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.List;
@@ -158,6 +159,17 @@ public sealed interface LogRecord {
 
     /** Removes an ended query, unless its change awaits clean-up. */
     record QueryExpired(QueryId queryId) implements QueryRecord {}
+
+    /** Precedes an attempt's commit, and discards the attempt if the query has read another version of one of {@code files}. */
+    record FilesRead(AttemptSummary attempt, List<FileFingerprint> files) implements AttemptRecord {
+        /** Keeps a record below the size limit of an entry, even with the longest paths. */
+        public static final int MAX_FILE_COUNT = 1000;
+
+        @Override
+        public AttemptId objectId() {
+            return attempt.attemptId();
+        }
+    }
 
     /** Makes the attempt its task's winner, unless the task has one. */
     record TaskCommitted(AttemptSummary attempt, SavedObject output) implements AttemptRecord {

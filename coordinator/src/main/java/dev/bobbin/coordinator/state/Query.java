@@ -62,6 +62,7 @@ public final class Query {
             @Nullable Admission admission,
             Step step,
             List<StageState.Snapshot> stages,
+            long[] fileVersions,
             @Nullable Change change,
             @Nullable Outcome outcome,
             Resumption resumption,
@@ -74,6 +75,7 @@ public final class Query {
 
     private final long createdEpochMillis;
     private final List<StageState> stages = new ArrayList<>();
+    private final FileVersions fileVersions;
     private QueryRegistered registration;
     private long startedEpochMillis;
     private long admittedEpochMillis;
@@ -103,6 +105,7 @@ public final class Query {
                 null,
                 NO_STEP,
                 List.of(),
+                new long[0],
                 null,
                 null,
                 Resumption.COMPLETE,
@@ -122,6 +125,7 @@ public final class Query {
         acceptedPlan = snapshot.acceptedPlan();
         admission = snapshot.admission();
         step = snapshot.step();
+        fileVersions = new FileVersions(snapshot.fileVersions());
         change = snapshot.change();
         outcome = snapshot.outcome();
         resumption = snapshot.resumption();
@@ -238,6 +242,10 @@ public final class Query {
     /** Returns what the user may see of a failure of a task or of the planner, whose message can quote a hidden row. */
     public Failure redactFailure(Failure failure) {
         return readsHiddenRows() ? Redaction.redactFailure(failure) : failure;
+    }
+
+    public FileVersions getFileVersions() {
+        return fileVersions;
     }
 
     public Step getStep() {
@@ -596,6 +604,7 @@ public final class Query {
             return;
         }
         outcome = newOutcome;
+        fileVersions.clear();
         acceptedPlan = null;
         effects.queries().add(this);
         QueryResult result = newOutcome.result();
@@ -628,6 +637,7 @@ public final class Query {
                 admission,
                 step,
                 stages.stream().map(StageState::createSnapshot).toList(),
+                fileVersions.createSnapshot(),
                 change,
                 outcome,
                 resumption,

@@ -6,6 +6,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.TaskId;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.plan.stage.StageErrorCode;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spool.SavedObject;
@@ -57,6 +58,20 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
         if (stage.isSaved()) {
             query.updateStages(epochMillis, effects);
         }
+    }
+
+    void addFiles(Query query, Task task, AttemptSummary attempt, List<FileFingerprint> files) {
+        StageState stage = query.getStage(attempt.attemptId().taskId().stageId());
+        if (query.hasEnded() || !stage.isNeeded() || !task.canWin(attempt.attemptId())) {
+            return;
+        }
+        query.getFileVersions().addFiles(files).ifPresent(file -> {
+            stage.addAttempt(attempt.withState(AttemptState.DISCARDED));
+            String message =
+                    "File %s has other content on worker %s than the query has read before. It changed, or its copies differ"
+                            .formatted(file.location(), attempt.workerId());
+            failUnlessRestorable(query, task, Failure.of(ConnectorErrorCode.FILE_CHANGED, message));
+        });
     }
 
     void endAttempt(Query query, Task task, AttemptSummary attempt) {

@@ -356,7 +356,13 @@ final class SimulatedWorker extends SimulatedProcess {
         }
         long writeMillis = result
                         instanceof
-                        AttemptSucceeded(AttemptId _, SavedObject output, boolean _, InlineCopy _, AttemptStatistics _)
+                        AttemptSucceeded(
+                                AttemptId _,
+                                SavedObject output,
+                                boolean _,
+                                InlineCopy _,
+                                var _,
+                                AttemptStatistics _)
                 ? output.replicas().stream()
                         .flatMap(replica -> cluster.findReachableNode(this, replica).stream())
                         .mapToLong(node -> node.reserveWriteMillis(output.sizeBytes()))
@@ -372,6 +378,7 @@ final class SimulatedWorker extends SimulatedProcess {
                                         succeeded.output(),
                                         false,
                                         InlineCopy.NONE,
+                                        List.of(),
                                         new AttemptStatistics(
                                                 events.getMillis() - attempt.startMillis,
                                                 attempt.durationMillis,
@@ -509,7 +516,7 @@ final class SimulatedWorker extends SimulatedProcess {
         int pageCount = QuerySpec.getPageCount(attemptId.taskId().taskIndex());
         SavedObject output = new SavedObject(attemptId, replicas, object.sizeBytes(), 1, pageCount, object.content());
         return new AttemptSucceeded(
-                attemptId, output, false, InlineCopy.NONE, createStatistics(attempt.durationMillis));
+                attemptId, output, false, InlineCopy.NONE, List.of(), createStatistics(attempt.durationMillis));
     }
 
     private static AttemptFailed createFailure(

@@ -20,14 +20,18 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.rpc.NodeAddress;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The conditions under which {@code apply} rejects a record. */
 class ClusterStateTest {
@@ -48,6 +52,26 @@ class ClusterStateTest {
                 new QueryRegistered(
                         QUERY_ID, new byte[1], "sql", Session.of("user", null, null, 0), "default", null, List.of()),
                 createStep(0, List.of(), admission));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSecondVersionOfAFileFailsTheQueryAfterASnapshot(boolean hasChanged) {
+        apply(new LogRecord.FilesRead(
+                createCommit(0).attempt(), List.of(new FileFingerprint("/a", 0), new FileFingerprint("/b", 1))));
+        state = new ClusterState(
+                RecordCodec.decode(RecordCodec.encode(state.createSnapshot()), ClusterState.Snapshot.class));
+
+        apply(
+                new LogRecord.FilesRead(
+                        createCommit(1).attempt(), List.of(new FileFingerprint("/a", hasChanged ? 1 : 0))),
+                createCommit(1));
+
+        assertThat(getTask().isSaved()).isEqualTo(!hasChanged);
+        assertThat(state.findQuery(QUERY_ID)
+                        .map(Query::getOutcome)
+                        .map(outcome -> outcome.failure().name()))
+                .isEqualTo(hasChanged ? Optional.of("FILE_CHANGED") : Optional.empty());
     }
 
     @Test

@@ -5,6 +5,8 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.stage.ExchangeSlice;
+import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.registry.Catalogs;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -52,4 +54,7 @@ public interface TaskEnvironment {
     default <T> T awaitStorage(CompletableFuture<T> future) {
         return await(future);
     }
+
+    /** See {@link dev.bobbin.spi.ScanProgressListener#recordFile}. */
+    default void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {}
 }

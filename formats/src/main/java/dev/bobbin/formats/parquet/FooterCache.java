@@ -6,7 +6,6 @@ import com.google.common.primitives.Ints;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.InputFile;
-import dev.bobbin.filesystem.LocalFileVersions;
 
 /** The footers that this process has read, by file version. */
 public final class FooterCache {
@@ -29,7 +28,7 @@ public final class FooterCache {
 
     /** @param importId for an {@code entry} without a version, tells apart the files that have had its location and size */
     public ParquetFooter getFooter(FileStorage storage, FileEntry entry, long importId) {
-        Key key = new Key(LocalFileVersions.removeScanStart(entry), importId);
+        Key key = new Key(entry, importId);
         ParquetFooter cached = footers.getIfPresent(key);
         if (cached != null) {
             return cached;

@@ -13,6 +13,7 @@ import dev.bobbin.formats.parquet.page.ParquetErrors;
 import dev.bobbin.formats.parquet.page.ThriftChecksum;
 import dev.bobbin.formats.parquet.type.StatisticsPolicy;
 import dev.bobbin.formats.parquet.type.WriterCalendar;
+import io.airlift.compress.v3.xxhash.XxHash64JavaHasher;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,8 +29,8 @@ import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
-/** The parts of a file's metadata that the reader uses. */
-public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups) {
+/** The parts of a file's metadata that the reader uses, and a hash of all its bytes. */
+public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups, long contentHash) {
     static final String MAGIC = "PAR1";
 
     private static final String ENCRYPTED_MAGIC = "PARE";
@@ -77,6 +78,7 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
     public static ParquetFooter read(InputFile file) {
         try {
             ByteRange footer = readFooterBytes(file);
+            long contentHash = XxHash64JavaHasher.hash(footer.data(), footer.start(), footer.length(), 0);
             boolean hasChecksums = ThriftChecksum.isPresent(footer);
             checkFormat(!hasChecksums || ThriftChecksum.isValid(footer), "the footer does not match its checksum");
             FileMetaData metadata = parseMetadata(footer);
@@ -91,7 +93,7 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
             }
             ParquetField.Struct schema = SCHEMAS.intern(SchemaParser.parse(metadata.schema));
             return new ParquetFooter(
-                    schema, toRowGroups(metadata, file.getEntry().sizeBytes(), hasChecksums));
+                    schema, toRowGroups(metadata, file.getEntry().sizeBytes(), hasChecksums), contentHash);
         } catch (RuntimeException e) {
             throw ParquetErrors.describeFailure(file.getEntry(), "footer", e);
         }

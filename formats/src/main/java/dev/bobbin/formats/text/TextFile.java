@@ -156,8 +156,12 @@ public final class TextFile implements AutoCloseable {
 
     /** Returns the approximate fraction of the stored bytes that were parsed. */
     public double getReadFraction() {
-        return (double) (compressed == null ? getOffset() : compressed.getPosition())
-                / file.getEntry().sizeBytes();
+        return (double) getReadBytes() / file.getEntry().sizeBytes();
+    }
+
+    /** Returns the number of stored bytes that the parsed rows are from. */
+    public long getReadBytes() {
+        return compressed == null ? getOffset() : compressed.getPosition();
     }
 
     /** Names the line at {@code offset}. A split does not know the lines before it, so this reads the file again up to there. */

@@ -227,6 +227,7 @@ final class SimulatedFleet implements AutoCloseable {
                         new SavedObject(attemptId, replicas, OBJECT_BYTES, 0, 0, 0),
                         false,
                         InlineCopy.NONE,
+                        List.of(),
                         new AttemptStatistics(taskMillis, taskMillis, 0, 0, 0, 0, List.of()));
                 results.put(attemptId, result);
                 leader.send(result);

@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.scheduler.task;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
 import dev.bobbin.control.AttemptStatistics;
 import dev.bobbin.control.WorkerControlMessage;
@@ -29,6 +30,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
+import dev.bobbin.plan.stage.FileFingerprint;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.spool.SpoolErrorCode;
@@ -193,6 +195,11 @@ final class AttemptTracker {
                 admission != null && admission.analyze() ? statistics : statistics.withoutOperators();
         AttemptSummary summary =
                 attempt.createSummary(AttemptState.SAVED, context.getEpochMillis(), logged, output, null);
+        List<FileFingerprint> newFiles = result.files().stream()
+                .filter(file -> !run.getState().getFileVersions().containsVersion(file))
+                .toList();
+        Lists.partition(newFiles, LogRecord.FilesRead.MAX_FILE_COUNT)
+                .forEach(files -> context.getLog().appendDeferred(new LogRecord.FilesRead(summary, files)));
         logOutcome(attempt, summary, new TaskCommitted(summary, output), () -> {
             task.endCommit();
 

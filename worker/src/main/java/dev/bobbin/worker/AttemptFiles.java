@@ -1,0 +1,33 @@
+package dev.bobbin.worker;
+
+import com.google.common.collect.Sets;
+import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.plan.stage.Split;
+import dev.bobbin.plan.stage.TaskInputs;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The fingerprints of the files that one attempt's output depends on. */
+final class AttemptFiles {
+    private final Set<Split> ownSplits = Sets.newIdentityHashSet();
+    private final Set<FileFingerprint> ownFiles = new LinkedHashSet<>();
+    private final Set<FileFingerprint> sharedFiles;
+
+    /** @param sharedFiles those of the stage's shared inputs, which may have been loaded by an attempt that never reports them */
+    AttemptFiles(Set<FileFingerprint> sharedFiles) {
+        this.sharedFiles = sharedFiles;
+    }
+
+    void addFile(TaskInputs inputs, Split split, FileFingerprint file) {
+        if (ownSplits.isEmpty()) {
+            inputs.splits().values().forEach(ownSplits::addAll);
+        }
+        (ownSplits.contains(split) ? ownFiles : sharedFiles).add(file);
+    }
+
+    List<FileFingerprint> listFiles() {
+        return Stream.concat(ownFiles.stream(), sharedFiles.stream()).toList();
+    }
+}
