@@ -26,7 +26,8 @@ date remain, a filter on that column prunes files, but no manifests. Neither cos
 ## Parquet types
 
 The union ignores each leaf whose null count equals its value count. It uses the counts of untrusted writers too, since the reader checks
-every value anyway. A file without statistics still contributes its types.
+every value anyway. The counts alone missed three of eight kinds of file on a cluster: `INT96` columns, lists from Polars, and files without
+statistics. `EmptyLeaves` therefore reads the levels of a small chunk without bounds, if the files disagree about its column's type.
 
 A table of lossless pairs of types was not built. `LosslessCast` casts each value, casts it back, and compares, which needs no kernel
 for each pair. Such a cast may change the order (9 and 10 as text), so its bounds prune nothing.

@@ -1,19 +1,29 @@
 package dev.bobbin.connectors.files;
 
+import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.parquet.ColumnBinding;
+import dev.bobbin.formats.parquet.EmptyLeaves;
 import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.io.ParallelLoader;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Directories of Parquet files. A split is one row group. */
 final class ParquetFormat implements TableFormat {
@@ -54,13 +64,34 @@ final class ParquetFormat implements TableFormat {
                 entry -> new ParquetFile(entry, directory.getPartition(entry), footers.getFooter(storage, entry)));
         unreadableFiles.requireReadableFile(files.size());
         SchemaUnion schema = new SchemaUnion(declaration);
-        parquetFiles.forEach(file -> schema.addFile(file.entry(), file.footer()));
+        Set<String> inspectedColumns = Sets.difference(
+                findVaryingColumns(parquetFiles), declaration.columns().keySet());
+        Iterator<BitSet> emptyLeaves = ParallelLoader.loadAll(
+                        parquetFiles,
+                        file -> EmptyLeaves.findIndexes(storage, file.entry(), file.footer(), inspectedColumns))
+                .iterator();
+        parquetFiles.forEach(file -> schema.addFile(file.entry(), file.footer(), emptyLeaves.next()));
         List<Column> columns = schema.getColumns(Lists.transform(files, directory::getPartition));
         TableDirectory table = directory.withHiddenColumns(columns);
         List<ParquetFile> tableFiles = parquetFiles.stream()
                 .map(file -> new ParquetFile(file.entry(), table.getPartition(file.entry()), file.footer()))
                 .toList();
         return new ParquetTable(storage, table, columns, schema, tableFiles, unreadableFiles);
+    }
+
+    /** Returns the columns that some file lacks, or has with another type. */
+    private static Set<String> findVaryingColumns(List<ParquetFile> files) {
+        Set<ParquetField.Struct> schemas = Sets.newIdentityHashSet();
+        Multiset<Column> columns = LinkedHashMultiset.create();
+        for (ParquetFile file : files) {
+            if (schemas.add(file.footer().schema())) {
+                columns.addAll(Set.copyOf(file.footer().getColumns(file.entry(), new BitSet())));
+            }
+        }
+        return columns.elementSet().stream()
+                .filter(column -> columns.count(column) < schemas.size())
+                .map(Column::name)
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -44,8 +44,7 @@ final class SchemaUnion {
         this.declaration = declaration;
     }
 
-    void addFile(FileEntry file, ParquetFooter footer) {
-        BitSet emptyLeaves = footer.findEmptyLeaves();
+    void addFile(FileEntry file, ParquetFooter footer, BitSet emptyLeaves) {
         if (mergedSchemas.computeIfAbsent(footer.schema(), _ -> new HashSet<>()).add(emptyLeaves)) {
             footer.getColumns(file, emptyLeaves).forEach(column -> addColumn(file, column.name(), column.type()));
             footer.getColumns(file, new BitSet()).forEach(column -> fallbackTypes.put(column.name(), column.type()));

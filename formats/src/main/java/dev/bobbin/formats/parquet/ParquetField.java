@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.parquet.format.SchemaElement;
 
 /** A column of a file or a part of one, with the legacy forms of lists and maps resolved. */
@@ -73,13 +74,17 @@ public sealed interface ParquetField {
 
     /** Returns the indexes of the chunks that hold the field. */
     default IntStream getLeafIndexes() {
+        return getLeaves().mapToInt(Primitive::leafIndex);
+    }
+
+    default Stream<Primitive> getLeaves() {
         return switch (this) {
-            case Primitive field -> IntStream.of(field.leafIndex());
-            case Ambiguous _ -> IntStream.empty();
-            case Struct field -> field.fields().stream().flatMapToInt(ParquetField::getLeafIndexes);
-            case ListField field -> field.element().getLeafIndexes();
+            case Primitive field -> Stream.of(field);
+            case Ambiguous _ -> Stream.empty();
+            case Struct field -> field.fields().stream().flatMap(ParquetField::getLeaves);
+            case ListField field -> field.element().getLeaves();
             case MapField field ->
-                IntStream.concat(field.key().getLeafIndexes(), field.value().getLeafIndexes());
+                Stream.concat(field.key().getLeaves(), field.value().getLeaves());
         };
     }
 

@@ -99,14 +99,6 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
         }
     }
 
-    /** Returns the indexes of the leaves in which the file claims to have no value. A file without rows has none in any. */
-    public BitSet findEmptyLeaves() {
-        return schema.getLeafIndexes()
-                .filter(leaf -> rowGroups.stream()
-                        .allMatch(group -> group.chunks().get(leaf).claimsOnlyNulls()))
-                .collect(BitSet::new, BitSet::set, BitSet::or);
-    }
-
     /** Returns the top-level fields with the types of {@link ParquetField#getType(BitSet)}. {@code file} is the footer's, for error messages. */
     public List<Column> getColumns(FileEntry file, BitSet emptyLeaves) {
         try {

@@ -1,4 +1,4 @@
-package dev.bobbin.connectors.files;
+package dev.bobbin.formats.parquet.type;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +46,21 @@ class ParquetTypesTest {
         writeFile("t/b", "SELECT %s AS c".formatted(value));
         writeFile("t/c", "SELECT 0.5::DOUBLE AS c WHERE false");
         writeFile("expected/a", "SELECT unnest([%s, %s]) AS c".formatted(expected, value));
+        assertTableIsExpected();
+    }
+
+    @Test
+    void readsTheLevelsOfAFileWithoutStatistics() throws IOException {
+        String query =
+                "SELECT NULL::%s AS c, NULL::%s AS items, if(i = 4999, 0.5::DOUBLE, NULL) AS sparse FROM range(5000) r(i)";
+        writeFile("t/a", query.formatted("DOUBLE", "DOUBLE[]"));
+        WriterCalendarTest.rewriteFooter(
+                root.resolve("s/t/a.parquet"),
+                footer -> footer.row_groups.forEach(
+                        group -> group.columns.forEach(column -> column.meta_data.unsetStatistics())));
+        writeFile("t/b", "SELECT 7 AS c, 'text' AS items, 1 AS sparse");
+        writeFile("expected/a", query.formatted("INTEGER", "VARCHAR"));
+        writeFile("expected/b", "SELECT 7 AS c, 'text' AS items, 1::DOUBLE AS sparse");
         assertTableIsExpected();
     }
 
