@@ -1,4 +1,4 @@
-# A copy of a JDBC catalog's database deleted the original's files (partly open)
+# A copy of a JDBC catalog's database deleted the original's files
 
 - **Found by:** The developer of [restored-copy-deletes-original](restored-copy-deletes-original.md).
 - **Symptom:** DROP or an expiry in a dump that was loaded elsewhere destroyed the original's tables.
@@ -29,3 +29,4 @@
   holds for an original whose copy was upgraded first with its `location`.
 - **Test:** `CopiedDatabaseTest`, with two expected failures; `CatalogBackupTest.aRestoreDeletesFilesOnlyInTheOriginalsDatabase`;
   `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles`; `aRestoreAtTheSameAddressKeepsTheOriginalsFiles` is expected to fail.
+- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and its tests are no longer expected to fail.

@@ -1,4 +1,4 @@
-# DROP kept all files after the restore of an older log or dump (partly open)
+# DROP kept all files after the restore of an older log or dump
 
 - **Found by:** An independent tester of the operator's tools, from the code; reproduced on a cluster with both catalog types.
 - **Symptom:** Only `catalog-log` or the database was restored. `DROP TABLE` kept every file of a table with two or more later commits.
@@ -12,3 +12,4 @@
 - **Failed attempts:** None.
 - **Cost:** Those file names have 74 random bits instead of 122.
 - **Test:** `RestoredPointersTest`, with one expected failure.
+- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and its tests are no longer expected to fail.

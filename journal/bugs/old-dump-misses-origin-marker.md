@@ -1,4 +1,4 @@
-# A dump from 0.2.0 missed the upgraded original's marker (partly open)
+# A dump from 0.2.0 missed the upgraded original's marker
 
 - **Found by:** An independent tester of the fixes for lost data.
 - **Symptom:** `DROP TABLE` in a dump with its own `location` destroyed the original's table, if another engine had created the tables, or
@@ -17,3 +17,4 @@
   start from two equal databases and differ only in the files' names, yet one must keep the files and the other delete them.
 - **Test:** `CopiedDatabaseTest.aDumpOfTheSecondReleaseKeepsTheFilesWithoutASharedLedgerRow`, `aDumpOfTheSecondReleaseKeepsTheTableOfAnotherEngine`,
   `aDumpWithTheSameLocationKeepsTheFilesWithoutASharedLedgerRow`; `aDumpKeepsTheFilesOfAnOriginalWithNoTableInItsLocation` is expected to fail.
+- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and its tests are no longer expected to fail.

@@ -1,4 +1,4 @@
-# DROP deletes the files of a table that is registered where the cluster cannot see it (open)
+# DROP deletes the files of a table that is registered where the cluster cannot see it
 
 - **Found by:** The developer of [guard-misses-other-tables](guard-misses-other-tables.md).
 - **Symptom:** Another engine registers or imports a table in a catalog that the cluster lacks. DROP or an expiry in Bobbin then makes that
@@ -11,3 +11,4 @@
   directory.
 - **Cost:** None.
 - **Test:** `PeerCatalogTest.dropKeepsARegistrationInACatalogThatTheClusterLacks` is expected to fail.
+- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and its tests are no longer expected to fail.

@@ -9,3 +9,4 @@
 - **Failed attempts:** None. Searching the metadata log was rejected: it takes up to 100 reads for each expiry, and ends after 100 commits.
 - **Cost:** An expiry reads the previous one's metadata file, and checks the existence of each expired manifest list up to three times.
 - **Test:** `PeerCatalogTest.anExpiryAfterThePeersOutageDeletesTheKeptFiles`, `aLaterStepDeletesTheFilesThatAnExpiryHasKept`.
+- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and its tests are no longer expected to fail.

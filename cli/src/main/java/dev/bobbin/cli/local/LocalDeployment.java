@@ -93,6 +93,11 @@ public final class LocalDeployment {
             try (DeploymentMonitor monitor = new DeploymentMonitor(this)) {
                 monitor.awaitReady(START_TIMEOUT);
             }
+            LocalClaims.claimWarehouses(
+                    directory,
+                    getNodes(Role.COORDINATOR).stream()
+                            .map(LocalNode::readConfiguration)
+                            .toList());
             ready = true;
         } finally {
             if (!ready) {

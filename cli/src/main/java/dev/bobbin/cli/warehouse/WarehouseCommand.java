@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "warehouse",
         description = "Prepare the storage of Iceberg catalogs.",
-        subcommands = {CreateWarehouseCommand.class})
+        subcommands = {CreateWarehouseCommand.class, ClaimWarehouseCommand.class})
 public final class WarehouseCommand {}

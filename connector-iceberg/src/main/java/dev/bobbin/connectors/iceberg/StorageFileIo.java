@@ -9,6 +9,7 @@ import dev.bobbin.spi.ConnectorErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,6 +78,18 @@ public final class StorageFileIo implements FileIO {
 
     public void createEmptyFile(String location) {
         new NewFileStream(location).close();
+    }
+
+    /** Other processes may create the same file concurrently. */
+    public void createEmptyFileIfMissing(String location) {
+        try {
+            createEmptyFile(location);
+        } catch (BobbinException e) {
+            if (!(e.getCause() instanceof FileAlreadyExistsException)
+                    || !newInputFile(location).exists()) {
+                throw e;
+            }
+        }
     }
 
     public List<String> getCreatedLocations() {

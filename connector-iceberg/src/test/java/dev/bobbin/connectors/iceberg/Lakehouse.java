@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg;
 import com.google.common.collect.Lists;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
+import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.connectors.iceberg.schema.IcebergProperties;
 import dev.bobbin.core.config.Configuration;
@@ -12,16 +13,20 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchBuilder;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.Compaction;
+import dev.bobbin.spi.write.GarbageCollector;
 import dev.bobbin.spi.write.RowChange;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
@@ -33,8 +38,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +50,8 @@ import java.util.stream.Stream;
 
 /** Runs the steps of statements against one node's view of a writable catalog. Tables are in the schema {@code s}. */
 public record Lakehouse(WritableIcebergCatalog catalog) {
+
+    public static final String OWNER = "c1-1";
     public static final CommitFence LEADER = () -> {};
 
     public Lakehouse(WritableCatalog catalog) {
@@ -60,10 +69,49 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
         }
     }
 
-    /** @param properties without the prefix {@code catalog.<name>.} */
+    /** Like {@link #connectCluster}, as {@link #OWNER}, which claims the catalog's location if that is a directory. */
     public static Lakehouse connect(Map<String, String> properties) {
-        return new Lakehouse((WritableCatalog)
-                CatalogLoader.load(toConfiguration(properties)).getCatalog("lake"));
+        Optional.ofNullable(properties.get("location"))
+                .map(Path::of)
+                .filter(Files::isDirectory)
+                .ifPresent(location -> claimDirectory(OWNER, location));
+        return connectCluster(OWNER, properties);
+    }
+
+    /** @param properties without the prefix {@code catalog.<name>.}. By default, garbage has no retention. */
+    public static Lakehouse connectCluster(String cluster, Map<String, String> properties) {
+        return new Lakehouse(loadCatalogs(cluster, Map.of("lake", properties)).getWritableCatalog("lake"));
+    }
+
+    public static Catalogs loadCatalogs(String cluster, Map<String, Map<String, String>> propertiesByCatalog) {
+        Map<String, String> keys = new HashMap<>();
+        propertiesByCatalog.forEach((name, properties) -> {
+            keys.put("catalog." + name + ".garbage-retention", "0s");
+            properties.forEach((key, value) -> keys.put("catalog." + name + "." + key, value));
+        });
+        return CatalogLoader.load(Configuration.of(keys), MountChecks.NONE, () -> Optional.of(cluster));
+    }
+
+    /** Makes {@code cluster} the only owner. */
+    public static void claimDirectory(String cluster, Path directory) {
+        new StorageClaims(new LocalStorage(), () -> Optional.of(cluster))
+                .claimDirectory(directory.toString(), _ -> true);
+    }
+
+    public void collectGarbage() {
+        catalog.getGarbageCollector().collectGarbage();
+    }
+
+    public List<GarbageCollector.PendingGarbage> listGarbage() {
+        return catalog.getGarbageCollector().listGarbage();
+    }
+
+    /** Returns the warnings, or throws the rejection. */
+    public List<String> purgeGarbage(String table) {
+        return switch (commit(Write.of(catalog.beginPurgeGarbage(createKey(), "s", table)), LEADER)) {
+            case CommitResult.Committed committed -> committed.warnings();
+            case CommitResult.Rejected(BobbinException cause) -> throw cause;
+        };
     }
 
     /** Adds the ID to {@code properties}, if the catalog needs one. */
@@ -167,12 +215,13 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
         });
     }
 
-    /** Commits and cleans up twice, as a coordinator does. Returns the row count, or throws the rejection. */
+    /** Commits, cleans up twice and collects garbage, as a coordinator does. Returns the row count, or throws the rejection. */
     public long execute(Write write) {
         CommitResult result = commit(write, LEADER);
         boolean committed = result instanceof CommitResult.Committed;
         catalog.cleanUp(write.handle(), committed ? write.files() : List.of(), committed);
         catalog.cleanUp(write.handle(), committed ? write.files() : List.of(), committed);
+        collectGarbage();
         return switch (result) {
             case CommitResult.Committed(long rowCount, List<String> _) -> rowCount;
             case CommitResult.Rejected(BobbinException cause) -> throw cause;
@@ -187,10 +236,12 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
         return Scans.readRows(catalog, getTable(table));
     }
 
+    /** It omits claims. */
     public static List<Path> listFiles(Path directory, String suffix) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             return paths.filter(
                             path -> Files.isRegularFile(path) && path.toString().endsWith(suffix))
+                    .filter(path -> !path.getParent().endsWith(StorageClaims.DIRECTORY_NAME))
                     .toList();
         }
     }

@@ -11,6 +11,7 @@ import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.io.ChecksummedFile;
 import dev.bobbin.core.serialization.Format;
+import dev.bobbin.spi.write.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +64,19 @@ public record LogDirectory(Path root) {
         String content =
                 getMarker().read().orElseThrow(() -> new IOException(getMarker().path() + " is missing or damaged"));
         return Long.parseLong(content.substring(content.lastIndexOf(LOG_ID_PREFIX) + LOG_ID_PREFIX.length()));
+    }
+
+    /** Returns the identity of the cluster whose coordinator has {@code configuration}. It changes if the cluster is emptied or recovered. */
+    public static ClusterIdentity getClusterIdentity(Configuration configuration) {
+        return () -> {
+            try {
+                long logId = from(configuration).readLogId();
+                return logId == 0 ? Optional.empty() : Optional.of(configuration.get(NodeConfig.CLUSTER) + "-" + logId);
+            } catch (IOException _) {
+                // No coordinator has started in the directory, or it is damaged.
+                return Optional.empty();
+            }
+        };
     }
 
     /** Writes the marker. The entries of a log with the ID 0 are deleted at the next start. */

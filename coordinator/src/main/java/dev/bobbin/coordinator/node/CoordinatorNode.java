@@ -3,10 +3,12 @@ package dev.bobbin.coordinator.node;
 import com.google.common.io.Closer;
 import dev.bobbin.coordinator.api.QueryService;
 import dev.bobbin.coordinator.client.ClientServer;
+import dev.bobbin.coordinator.log.LogDirectory;
 import dev.bobbin.coordinator.mount.CatalogMounts;
 import dev.bobbin.coordinator.planning.BackgroundChanges;
 import dev.bobbin.coordinator.planning.BackgroundPlanning;
 import dev.bobbin.coordinator.planning.CommitBreakpoints;
+import dev.bobbin.coordinator.system.GarbageTable;
 import dev.bobbin.coordinator.system.RuntimeTables;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.UserRoles;
@@ -21,6 +23,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A coordinator process: the client protocol, the planners, the scheduler and the log. */
 public final class CoordinatorNode implements AutoCloseable {
@@ -77,10 +80,12 @@ public final class CoordinatorNode implements AutoCloseable {
         CompletableFuture<QueryService> service = new CompletableFuture<>();
         CatalogMounts mounts = new CatalogMounts(configuration, transport);
         resources.register(mounts::close);
-        Catalogs catalogs = CatalogLoader.load(configuration, mounts)
-                .with(RuntimeTables.CATALOG, new RuntimeTables(service::join, UserRoles.from(configuration)));
-        BackgroundPlanning planning =
-                new BackgroundPlanning(new Planner(catalogs, AccessRules.watch(configuration)), spoolClient);
+        Supplier<AccessRules> rules = AccessRules.watch(configuration);
+        Catalogs configured = CatalogLoader.load(configuration, mounts, LogDirectory.getClusterIdentity(configuration));
+        Catalogs catalogs = configured.with(
+                RuntimeTables.CATALOG,
+                new RuntimeTables(service::join, UserRoles.from(configuration), new GarbageTable(configured, rules)));
+        BackgroundPlanning planning = new BackgroundPlanning(new Planner(catalogs, rules), spoolClient);
         resources.register(planning::close);
         BackgroundChanges changes = new BackgroundChanges(catalogs, CommitBreakpoints.from(configuration));
         resources.register(changes::close);
@@ -90,6 +95,10 @@ public final class CoordinatorNode implements AutoCloseable {
         service.complete(coordinator.getQueryService());
 
         coordinator.start(mounts.getService());
+        GarbageCollection collection = new GarbageCollection(coordinator.getQueryService(), registry);
+        resources.register(collection::close);
+        catalogs.getGarbageCollectors().forEach(collection::startCollector);
+
         ClientServer clientServer = ClientServer.start(configuration, coordinator.getQueryService(), registry);
         resources.register(clientServer::close);
         planning.startWarmUp();

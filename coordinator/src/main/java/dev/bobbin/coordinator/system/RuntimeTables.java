@@ -95,10 +95,12 @@ public final class RuntimeTables implements Catalog {
 
     private final Supplier<QueryService> service;
     private final UserRoles roles;
+    private final GarbageTable garbage;
 
-    public RuntimeTables(Supplier<QueryService> service, UserRoles roles) {
+    public RuntimeTables(Supplier<QueryService> service, UserRoles roles, GarbageTable garbage) {
         this.service = service;
         this.roles = roles;
+        this.garbage = garbage;
     }
 
     @Override
@@ -108,13 +110,18 @@ public final class RuntimeTables implements Catalog {
 
     @Override
     public List<String> listTables(String schema) {
-        return schema.equals(SCHEMA) ? List.of(NODES.getName(), QUERIES.getName(), ATTEMPTS.getName()) : List.of();
+        return schema.equals(SCHEMA)
+                ? List.of(GarbageTable.NAME, NODES.getName(), QUERIES.getName(), ATTEMPTS.getName())
+                : List.of();
     }
 
     @Override
     public Optional<Table> findTable(Session session, String schema, String table) {
         if (!listTables(schema).contains(table)) {
             return Optional.empty();
+        }
+        if (table.equals(GarbageTable.NAME)) {
+            return Optional.of(garbage.createTable(session));
         }
         if (table.equals(QUERIES.getName())) {
             return Optional.of(QUERIES.createTable(filter -> listQueries(session, filter)));

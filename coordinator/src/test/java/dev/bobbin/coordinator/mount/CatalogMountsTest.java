@@ -10,6 +10,7 @@ import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.rpc.Service;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.write.ClusterIdentity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ class CatalogMountsTest {
 
     private Catalogs loadCatalog(DirectoryView peerDirectory) {
         Configuration configuration = createConfiguration(peerDirectory);
-        return CatalogLoader.load(configuration, new CatalogMounts(configuration, transport));
+        return CatalogLoader.load(configuration, new CatalogMounts(configuration, transport), ClusterIdentity.NONE);
     }
 
     private Configuration createConfiguration(DirectoryView peerDirectory) {

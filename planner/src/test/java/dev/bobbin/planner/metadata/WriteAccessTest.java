@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorCode;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
@@ -96,6 +97,7 @@ class WriteAccessTest {
                 "ALTER TABLE private.salaries EXECUTE remove_orphan_files",
                 "ALTER TABLE private.salaries EXECUTE rollback_to_snapshot(1)",
                 "CALL lake.system.rollback_to_snapshot('PRIVATE', 'salaries', 1)",
+                "CALL lake.system.purge_garbage('PRIVATE', 'salaries')",
                 "DROP SCHEMA open CASCADE",
                 "TRUNCATE TABLE private.salaries",
                 "DROP TABLE private.salaries",
@@ -108,6 +110,13 @@ class WriteAccessTest {
             })
     void changeNeedsWriteAccess(String sql) {
         assertThat(plan("owner", sql)).isNotNull();
+        assertFails(PERMISSION_DENIED, () -> plan("analyst", sql));
+    }
+
+    @Test
+    void undropChecksTheAccessBeforeItLooksForTheTable() {
+        String sql = "CALL lake.system.undrop_table('private', 'other')";
+        assertFails(StandardErrorCode.TABLE_NOT_FOUND, () -> plan("owner", sql));
         assertFails(PERMISSION_DENIED, () -> plan("analyst", sql));
     }
 

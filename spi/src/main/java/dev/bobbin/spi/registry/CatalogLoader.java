@@ -7,6 +7,7 @@ import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.error.Texts;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.spi.write.ClusterIdentity;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -45,14 +46,14 @@ public final class CatalogLoader {
 
     /** @throws ConfigurationException if a {@code catalog.} key is unknown, missing or invalid */
     public static Catalogs load(Configuration configuration) {
-        return load(configuration, MountChecks.NONE);
+        return load(configuration, MountChecks.NONE, ClusterIdentity.NONE);
     }
 
-    public static Catalogs load(Configuration configuration, MountChecks mountChecks) {
+    public static Catalogs load(Configuration configuration, MountChecks mountChecks, ClusterIdentity cluster) {
         Map<Connector, List<CatalogConfig>> configs = findCatalogNames(configuration).stream()
                 .map(name -> new CatalogConfig(name, configuration))
                 .collect(Collectors.groupingBy(CatalogLoader::getConnector));
-        ConnectorContext context = new ConnectorContext(mountChecks);
+        ConnectorContext context = new ConnectorContext(mountChecks, cluster);
         Map<String, Catalog> catalogs = new TreeMap<>();
         for (Connector connector : CONNECTORS) {
             connector

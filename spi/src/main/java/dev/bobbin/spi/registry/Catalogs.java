@@ -1,8 +1,10 @@
 package dev.bobbin.spi.registry;
 
+import com.google.common.collect.Maps;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.write.GarbageCollector;
 import dev.bobbin.spi.write.WritableCatalog;
 import java.util.Collections;
 import java.util.Map;
@@ -32,6 +34,13 @@ public record Catalogs(SortedMap<String, Catalog> byName) {
             return catalog;
         }
         throw new BobbinException(StandardErrorCode.NOT_SUPPORTED, "Catalog '%s' is read-only".formatted(name));
+    }
+
+    /** Returns the collectors of the writable catalogs, by catalog name. */
+    public SortedMap<String, GarbageCollector> getGarbageCollectors() {
+        return Maps.transformValues(
+                Maps.filterValues(byName, WritableCatalog.class::isInstance),
+                catalog -> ((WritableCatalog) catalog).getGarbageCollector());
     }
 
     public Catalogs with(String name, Catalog catalog) {

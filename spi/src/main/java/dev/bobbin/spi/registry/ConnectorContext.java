@@ -1,6 +1,7 @@
 package dev.bobbin.spi.registry;
 
 import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.spi.write.ClusterIdentity;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -8,10 +9,16 @@ import java.util.function.Supplier;
 /** What a node offers to its connectors while they create their catalogs. */
 public final class ConnectorContext {
     private final MountChecks mountChecks;
+    private final ClusterIdentity clusterIdentity;
     private final Map<Class<?>, Object> sharedInstances = new HashMap<>();
 
-    ConnectorContext(MountChecks mountChecks) {
+    ConnectorContext(MountChecks mountChecks, ClusterIdentity clusterIdentity) {
         this.mountChecks = mountChecks;
+        this.clusterIdentity = clusterIdentity;
+    }
+
+    public ClusterIdentity getClusterIdentity() {
+        return clusterIdentity;
     }
 
     public MountChecks getMountChecks() {

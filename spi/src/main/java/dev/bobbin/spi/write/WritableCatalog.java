@@ -39,6 +39,8 @@ public interface WritableCatalog extends Catalog {
 
     ChangeHandle beginDropTable(String key, String schema, String table);
 
+    GarbageCollector getGarbageCollector();
+
     ChangeHandle beginRenameTable(String key, String schema, String table, String newSchema, String newTable);
 
     WritePlan beginInsert(String key, String schema, String table);
@@ -96,8 +98,8 @@ public interface WritableCatalog extends Catalog {
     CommitResult commit(ChangeHandle change, List<byte[]> files, CommitFence fence);
 
     /**
-     * Deletes the files that writers of the change made, other than {@code keptFiles}, and the files of a table that the
-     * change has dropped. It is idempotent, and is called more than once to catch late writers. It never deletes a file that is
+     * Deletes the files that writers of the change made, other than {@code keptFiles}.
+     * It is idempotent, and is called more than once to catch late writers. It never deletes a file that is
      * or may still be committed: if the outcome is open, it first aborts the change, or else deletes nothing.
      *
      * @param keptFiles those passed to {@link #commit}; none if that was never called or returned a rejection

@@ -4,7 +4,6 @@ import static dev.bobbin.testing.ProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Iterables;
 import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
@@ -13,10 +12,10 @@ import dev.bobbin.coordinator.CoordinatorConfig;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.registry.CatalogLoader;
-import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.spi.write.ClusterIdentity;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -40,8 +40,6 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A catalog's outage and a table's extreme metadata cost only time. */
 @EnabledIfSystemProperty(
@@ -150,75 +148,64 @@ class CatalogFaultsIT {
         try (PostgresServer database = new PostgresServer(databaseDirectory);
                 Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
                 Statement statement = connection.createStatement();
-                LocalQueryRunner original = createRunner(database, "production", directory);
+                LocalQueryRunner original = createOwner(database, "production", directory);
                 LocalQueryRunner copy = createRunner(database, "staging", directory)) {
             Session session = Session.of("test", "lake", "s", 0);
             statement.execute("CREATE SCHEMA production; CREATE SCHEMA staging");
             original.execute("CREATE SCHEMA s", session);
             original.execute("CREATE TABLE t AS SELECT 1 x", session);
-            copyTables(statement, true);
+            copyTables(statement);
 
-            copy.execute("DROP TABLE t", session);
+            dropAndTryToPurge(copy, session);
             assertThat(original.execute("TABLE t", session).rows()).hasSize(1);
 
-            // This is the state after an upgrade of the server.
-            statement.execute("UPDATE production.bobbin_origins SET database_id = '1/2/3'");
             original.execute("DROP TABLE t", session);
+            original.execute("CALL system.purge_garbage('s', 't')", session);
             assertThat(directory.resolve("s")).isEmptyDirectory();
         }
     }
 
     /** The renames give the copy the original's address, as {@code localhost} does on another machine. */
     @Test
-    @ExpectedFailure("copied-database-deletes-original")
     void aRestoreAtTheSameAddressKeepsTheOriginalsFiles(@TempDir Path directory, @TempDir Path databaseDirectory)
             throws Exception {
         try (PostgresServer database = new PostgresServer(databaseDirectory);
                 Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
                 Statement statement = connection.createStatement();
-                LocalQueryRunner original = createRunner(database, "production", directory);
+                LocalQueryRunner original = createOwner(database, "production", directory);
                 LocalQueryRunner copy = createRunner(database, "production", directory)) {
             Session session = Session.of("test", "lake", "s", 0);
             statement.execute("CREATE SCHEMA production; CREATE SCHEMA staging");
             original.execute("CREATE SCHEMA s", session);
             original.execute("CREATE TABLE t AS SELECT 1 x", session);
-            copyTables(statement, true);
+            copyTables(statement);
             statement.execute("ALTER SCHEMA production RENAME TO original; ALTER SCHEMA staging RENAME TO production");
 
-            copy.execute("DROP TABLE t", session);
+            dropAndTryToPurge(copy, session);
 
             assertThat(directory).isDirectoryRecursivelyContaining("glob:**.parquet");
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
+    @Test
     void aCopyWithRightsOnlyToTheSecondReleasesTablesKeepsTheFiles(
-            boolean dumpHasOrigins,
-            @TempDir Path directory,
-            @TempDir Path copyDirectory,
-            @TempDir Path databaseDirectory)
-            throws Exception {
+            @TempDir Path directory, @TempDir Path copyDirectory, @TempDir Path databaseDirectory) throws Exception {
         try (PostgresServer database = new PostgresServer(databaseDirectory);
                 Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
                 Statement statement = connection.createStatement();
-                LocalQueryRunner original = createRunner(database, "production", directory);
+                LocalQueryRunner original = createOwner(database, "production", directory);
                 LocalQueryRunner copy = new LocalQueryRunner(
                         CatalogLoader.load(createConfiguration(database, "staging", "tester", copyDirectory)))) {
             Session session = Session.of("test", "lake", "s", 0);
             statement.execute("CREATE SCHEMA production; CREATE SCHEMA staging");
             original.execute("CREATE SCHEMA s", session);
             original.execute("CREATE TABLE t AS SELECT 1 x", session);
-            copyTables(statement, dumpHasOrigins);
-            if (!dumpHasOrigins) {
-                statement.execute("DROP TABLE production.bobbin_origins");
-                original.execute("CREATE SCHEMA upgraded", session);
-            }
+            copyTables(statement);
             statement.execute(
                     "CREATE USER tester; GRANT USAGE ON SCHEMA staging TO tester; SET search_path = staging; GRANT ALL ON %s TO tester"
                             .formatted(String.join(", ", SECOND_RELEASE_TABLES)));
 
-            copy.execute("DROP TABLE t", session);
+            dropAndTryToPurge(copy, session);
 
             assertThat(original.execute("TABLE t", session).rows()).hasSize(1);
         }
@@ -237,42 +224,13 @@ class CatalogFaultsIT {
             CyclicBarrier start = new CyclicBarrier(8);
             Callable<Boolean> connectStore = () -> {
                 start.await();
-                return new JdbcPointerStore(
-                                "lake",
-                                database.getUrl(),
-                                Map.of("jdbc.user", "bobbin"),
-                                directory.toString(),
-                                new LocalStorage())
-                        .supportsViews();
+                return new JdbcPointerStore("lake", database.getUrl(), Map.of("jdbc.user", "bobbin")).supportsViews();
             };
 
             for (Future<Boolean> supportsViews :
                     executor.invokeAll(Collections.nCopies(start.getParties(), connectStore))) {
                 assertThat(supportsViews.get()).isTrue();
             }
-        }
-    }
-
-    @Test
-    void theFirstCommitAfterAGrantRecordsTheOrigin(@TempDir Path directory, @TempDir Path databaseDirectory)
-            throws Exception {
-        try (PostgresServer database = new PostgresServer(databaseDirectory);
-                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
-                Statement statement = connection.createStatement();
-                LocalQueryRunner owner = createRunner(database, "public", directory);
-                LocalQueryRunner runner = new LocalQueryRunner(
-                        CatalogLoader.load(createConfiguration(database, "public", "tester", directory)))) {
-            Session session = Session.of("test", "lake", "s", 0);
-            owner.execute("CREATE SCHEMA s", session);
-            statement.execute("DELETE FROM bobbin_origins; CREATE USER tester; GRANT ALL ON %s TO tester"
-                    .formatted(String.join(", ", SECOND_RELEASE_TABLES)));
-            runner.execute("CREATE TABLE t AS SELECT 1 x", session);
-            runner.execute("INSERT INTO t VALUES 2", session);
-
-            statement.execute("GRANT ALL ON bobbin_origins TO tester");
-            runner.execute("INSERT INTO t VALUES 3", session);
-
-            assertThat(statement.executeQuery("TABLE bobbin_origins").next()).isTrue();
         }
     }
 
@@ -329,13 +287,25 @@ class CatalogFaultsIT {
         }
     }
 
-    private static void copyTables(Statement statement, boolean includesOrigins) throws SQLException {
-        for (String table : Iterables.concat(
-                SECOND_RELEASE_TABLES, includesOrigins ? List.of("bobbin_origins") : List.<String>of())) {
+    private static void copyTables(Statement statement) throws SQLException {
+        for (String table : SECOND_RELEASE_TABLES) {
             statement.execute(
                     "CREATE TABLE staging.%1$s (LIKE production.%1$s INCLUDING ALL); INSERT INTO staging.%1$s TABLE production.%1$s"
                             .formatted(table));
         }
+    }
+
+    private static void dropAndTryToPurge(LocalQueryRunner copy, Session session) {
+        copy.execute("DROP TABLE t", session);
+        assertThatThrownBy(() -> copy.execute("CALL system.purge_garbage('s', 't')", session))
+                .hasMessageContaining("has not claimed");
+    }
+
+    private static LocalQueryRunner createOwner(PostgresServer database, String schema, Path location) {
+        Configuration configuration = createConfiguration(database, schema, "bobbin", location);
+        ClusterIdentity cluster = () -> Optional.of("c1-1");
+        IcebergConnector.createClaims(configuration, "lake", cluster).claimDirectory(location.toString(), _ -> false);
+        return new LocalQueryRunner(CatalogLoader.load(configuration, MountChecks.NONE, cluster));
     }
 
     private static LocalQueryRunner createRunner(PostgresServer database, String schema, Path location) {

@@ -179,6 +179,15 @@ class ObjectStoreIT {
                             "INSERT INTO %s.s.t SELECT * FROM tpch.tiny.orders WHERE o_orderdate < DATE '1995-01-01'"
                                     .formatted(catalog));
                 }
+                assertThat(GarbageCollectionIT.runClaim(cluster, "lake")).isZero();
+                int fileCount = storage.listFiles("s3://lake/warehouse/s").size();
+                for (String sql : List.of(
+                        "DROP TABLE t", "CALL system.undrop_table('s', 't')", "CALL system.purge_garbage('s', 't')")) {
+                    statement.execute(sql);
+                }
+                assertThat(storage.listFiles("s3://lake/warehouse/s")).hasSizeLessThan(fileCount);
+                assertThat(storage.listAllFiles("s3://lake/warehouse/.bobbin-garbage"))
+                        .isEmpty();
                 texts.add(cluster.query("EXPLAIN ANALYZE SELECT count(o_comment) FROM lake.s.t")
                         .toString());
                 database.crash();

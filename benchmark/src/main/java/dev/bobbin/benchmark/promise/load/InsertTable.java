@@ -115,6 +115,7 @@ public final class InsertTable {
             for (String procedure : List.of("optimize", "expire_snapshots(retention_threshold => '0s')")) {
                 statement.execute("ALTER TABLE %s.%s EXECUTE %s".formatted(SCHEMA, name, procedure));
             }
+            statement.execute("CALL iceberg.system.purge_garbage('promise_check', '%s')".formatted(name));
         }
     }
 

@@ -109,7 +109,6 @@ public record CatalogBackup(
         checkpoint.writer().accept(Files.createDirectories(directory));
         identity.copyIdFile(directory);
         warehouse.recordOrigin(directory);
-        new RelationCopier(storage, warehouse, directory).copyOriginMarkers();
         Path external = directory.resolve(RelationCopier.EXTERNAL_DIRECTORY);
         return new Summary(
                 checkpoint.pointers().size(),

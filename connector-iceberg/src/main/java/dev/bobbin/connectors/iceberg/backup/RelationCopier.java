@@ -55,11 +55,6 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
         return result;
     }
 
-    /** A restore replaces the warehouse, and without the markers an earlier dump of the database would count as the original. */
-    void copyOriginMarkers() {
-        warehouse.listOriginMarkers(storage).forEach(location -> copyFile(location, getCopyPath(location)));
-    }
-
     private void copyTable(TableMetadata table, FileIO io, Result result) {
         TableFiles files;
         try {

@@ -29,6 +29,16 @@ record IcebergProcedures(WritableIcebergCatalog catalog) {
                 new Procedure.TableMaintenance(
                         "remove_orphan_files", List.of(RETENTION_THRESHOLD.name()), this::beginOrphanRemoval),
                 new Procedure.TableMaintenance(ROLLBACK, List.of(SNAPSHOT_ID), this::beginRollback),
+                new Procedure.SystemCall(
+                        "undrop_table",
+                        List.of("schema", "table"),
+                        false,
+                        call -> catalog.beginUndropTable(call.key(), call.schema(), call.table())),
+                new Procedure.SystemCall(
+                        "purge_garbage",
+                        List.of("schema", "table"),
+                        false,
+                        call -> catalog.beginPurgeGarbage(call.key(), call.schema(), call.table())),
                 new Procedure.SystemCall(ROLLBACK, List.of("schema", "table", SNAPSHOT_ID), true, this::beginRollback));
     }
 

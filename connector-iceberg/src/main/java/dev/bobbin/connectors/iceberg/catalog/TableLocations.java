@@ -1,19 +1,20 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
-import dev.bobbin.connectors.iceberg.change.CommitMarkers;
+import com.google.common.collect.Maps;
+import dev.bobbin.connectors.iceberg.deletion.DroppedTables;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
 import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.filesystem.FileStorage;
-import dev.bobbin.filesystem.OutageRetry;
-import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Keeps the location that a statement names away from files that the access rules do not cover. */
-record TableLocations(FileStorage storage, String root) {
-    /** The files of a dropped table are deleted just after its statement has ended. */
-    private static final OutageRetry DROP_WAIT = new OutageRetry(Duration.ofSeconds(2));
+record TableLocations(FileStorage storage, String root, DroppedTables droppedTables) {
 
     /** Matches a path below the root that is in the catalog's log, or among the files of any table. */
     private static final Pattern RESERVED_PATH =
@@ -31,14 +32,25 @@ record TableLocations(FileStorage storage, String root) {
             throw createError(requested, "could be inside another table's directory or the catalog's log");
         }
         String location = root + "/" + path;
-        return DROP_WAIT.call(
-                failure -> Failure.from(failure).hasCode(StandardErrorCode.INVALID_TABLE_PROPERTY), () -> {
-                    if (!storage.listAllFiles(location).keySet().stream()
-                            .allMatch(file -> CommitMarkers.isMarker(file) || file.endsWith("/"))) {
-                        throw createError(requested, "is not empty");
-                    }
-                    return location;
-                });
+        if (!isFree(location)) {
+            throw createError(requested, "is not empty");
+        }
+        return location;
+    }
+
+    /** Returns whether {@code location} has no files, or only those of tables that were dropped there. */
+    private boolean isFree(String location) {
+        Set<String> droppedUuids = droppedTables.listUuids(location);
+        Map<String, Instant> files = Maps.filterKeys(
+                storage.listAllFiles(location), file -> !IcebergLocations.isCommitMarker(file) && !file.endsWith("/"));
+        return files.isEmpty()
+                || (!droppedUuids.isEmpty()
+                        && files.keySet().stream()
+                                .allMatch(file -> file.startsWith(location + "/data/")
+                                        || file.startsWith(location + "/metadata/"))
+                        && droppedUuids.containsAll(new MetadataDirectory(storage, files)
+                                .readUuids(List.of())
+                                .values()));
     }
 
     static BobbinException createError(String location, String problem) {

@@ -15,6 +15,7 @@ import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
 import dev.bobbin.connectors.iceberg.change.FileWrite;
 import dev.bobbin.connectors.iceberg.change.InsertRows;
 import dev.bobbin.connectors.iceberg.change.MoveRelation;
+import dev.bobbin.connectors.iceberg.change.PurgeGarbage;
 import dev.bobbin.connectors.iceberg.change.RemoveOrphanFiles;
 import dev.bobbin.connectors.iceberg.change.RewriteFiles;
 import dev.bobbin.connectors.iceberg.change.RollBackTable;
@@ -22,12 +23,16 @@ import dev.bobbin.connectors.iceberg.change.RowFilter;
 import dev.bobbin.connectors.iceberg.change.SchemaChange;
 import dev.bobbin.connectors.iceberg.change.TableChange;
 import dev.bobbin.connectors.iceberg.change.TableIdentity;
+import dev.bobbin.connectors.iceberg.change.UndropTable;
 import dev.bobbin.connectors.iceberg.change.ViewChange;
+import dev.bobbin.connectors.iceberg.commit.ChangeGarbage;
 import dev.bobbin.connectors.iceberg.commit.ChangePayload;
 import dev.bobbin.connectors.iceberg.commit.ClientCommits;
 import dev.bobbin.connectors.iceberg.commit.Committer;
 import dev.bobbin.connectors.iceberg.commit.FileCleaner;
-import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
+import dev.bobbin.connectors.iceberg.deletion.DroppedTables;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
+import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
@@ -36,7 +41,6 @@ import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.connectors.iceberg.schema.IcebergProperties;
-import dev.bobbin.connectors.iceberg.schema.IcebergViews;
 import dev.bobbin.connectors.iceberg.schema.PartitionFields;
 import dev.bobbin.connectors.iceberg.schema.SortFields;
 import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
@@ -48,7 +52,6 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.serialization.RecordCodec;
-import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
@@ -89,19 +92,28 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     private static final Logger LOG = LoggerFactory.getLogger(WritableIcebergCatalog.class);
 
     private final WriteVisibility visibility;
-    private final Supplier<List<WritableIcebergCatalog>> peerCatalogs;
+    private final GarbageRecorder garbage;
+    private final IcebergCollector collector;
+    private final ChangeGarbage changeGarbage;
 
     public WritableIcebergCatalog(
             CatalogCalls calls,
             Supplier<Metastore> metastore,
-            FileStorage storage,
+            GarbageRecorder garbage,
             FooterCache footers,
             WarehouseIdentity identity,
             MountChecks mountChecks,
-            Supplier<List<WritableIcebergCatalog>> peerCatalogs) {
-        super(calls, metastore, storage, footers, identity);
+            Supplier<List<IcebergCollector>> otherCatalogs) {
+        super(calls, metastore, garbage.storage(), footers, identity);
         visibility = new WriteVisibility(storage, identity, mountChecks);
-        this.peerCatalogs = peerCatalogs;
+        this.garbage = garbage;
+        collector = new IcebergCollector(calls, this.metastore, garbage, otherCatalogs);
+        changeGarbage = new ChangeGarbage(calls, this.metastore, garbage, collector);
+    }
+
+    @Override
+    public IcebergCollector getGarbageCollector() {
+        return collector;
     }
 
     @Override
@@ -119,7 +131,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public ChangeHandle beginDropSchema(String key, String schema, List<String> relations) {
         List<CatalogChange> drops = relations.stream()
                 .map(relation -> new QualifiedName(schema, relation))
-                .flatMap(name -> planTableDrop(key, name).or(() -> planViewDrop(name)).stream())
+                .flatMap(name -> planTableDrop(name).or(() -> planViewDrop(name)).stream())
                 .toList();
         SchemaChange.DropSchema change = new SchemaChange.DropSchema(schema, drops);
         calls.run("list the tables of " + schema, () -> change.checkNamesAreLowerCase(metastore.get()));
@@ -175,7 +187,8 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 () -> metastore.get().chooseLocation(key, name, TableDefinitions.createSchema(definition, null)));
         return requested == null
                 ? chosen
-                : new TableLocations(storage, metastore.get().getLocationRoot(chosen)).checkLocation(requested);
+                : new TableLocations(storage, metastore.get().getLocationRoot(chosen), new DroppedTables(garbage))
+                        .checkLocation(requested);
     }
 
     @Override
@@ -284,14 +297,14 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public ChangeHandle beginExpireSnapshots(
             String key, String schema, String table, long cutoffEpochMillis, int retainedCount) {
         return beginTableChange(key, schema, table, (identity, base) -> {
-            checkMaintainable(key, identity.name(), base);
+            CatalogChecks.checkAllowsDeletion(identity.name(), base);
             return new ExpireSnapshots(identity, base.metadataFileLocation(), cutoffEpochMillis, retainedCount);
         });
     }
 
     public ChangeHandle beginRemoveOrphanFiles(String key, String schema, String table, Duration minimumAge) {
         return beginTableChange(key, schema, table, (identity, base) -> {
-            checkMaintainable(key, identity.name(), base);
+            CatalogChecks.checkAllowsDeletion(identity.name(), base);
             return new RemoveOrphanFiles(identity, minimumAge.toMillis());
         });
     }
@@ -311,69 +324,44 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         return createHandle(key, name, createChange.apply(TableIdentity.of(name, base), base));
     }
 
-    private void checkMaintainable(String key, QualifiedName name, TableMetadata table) {
-        CatalogChecks.checkAllowsDeletion(name, table);
-        checkCanDelete(key, table);
-    }
-
-    /** Files are deleted after the commit, so a missing right to delete must fail the statement before it. */
-    private void checkCanDelete(String key, TableMetadata table) {
-        storage.deleteFiles(List.of(IcebergLocations.getWriteDirectory(table, key)));
-    }
-
     @Override
     public ChangeHandle beginDropTable(String key, String schema, String table) {
         QualifiedName name = new QualifiedName(schema, table);
         return createHandle(
-                key, name, planTableDrop(key, name).orElseThrow(() -> CatalogChecks.createMissingError("Table", name)));
+                key, name, planTableDrop(name).orElseThrow(() -> CatalogChecks.createMissingError("Table", name)));
     }
 
-    private Optional<CatalogChange> planTableDrop(String key, QualifiedName name) {
+    private Optional<CatalogChange> planTableDrop(QualifiedName name) {
         return findDamagedPointer(name, Kind.TABLE)
                 .<CatalogChange>map(DropDamagedRelation::new)
-                .or(() -> findMetadata(name).map(table -> planDrop(key, name, table)));
+                .or(() -> findMetadata(name)
+                        .map(table ->
+                                new MoveRelation(Kind.TABLE, name, table.uuid(), null, table.metadataFileLocation())));
     }
 
     private Optional<CatalogChange> planViewDrop(QualifiedName name) {
         return findDamagedPointer(name, Kind.VIEW)
                 .<CatalogChange>map(DropDamagedRelation::new)
-                .or(() -> findViewMetadata(name).map(view -> planDrop(name, view)));
+                .or(() -> findViewMetadata(name)
+                        .map(view ->
+                                new MoveRelation(Kind.VIEW, name, view.uuid(), null, view.metadataFileLocation())));
     }
 
-    private MoveRelation planDrop(String key, QualifiedName name, TableMetadata table) {
-        return new MoveRelation(
-                Kind.TABLE,
+    /** Begins to restore the table that was last dropped under that name, whose files must still be retained. */
+    public ChangeHandle beginUndropTable(String key, String schema, String table) {
+        QualifiedName name = new QualifiedName(schema, table);
+        return createHandle(
+                key,
                 name,
-                table.uuid(),
-                null,
-                TableDefinitions.findOwnedDirectory(table).orElse(null),
-                deletesFiles(key, table) ? table.metadataFileLocation() : null);
+                new UndropTable(calls.call(
+                        "find the dropped table " + name,
+                        () -> new DroppedTables(garbage).getLastDrop(metastore.get(), name))));
     }
 
-    /** A REST catalog can drop a table whose storage Bobbin does not support. */
-    private boolean deletesFiles(String key, TableMetadata table) {
-        if (!IcebergLocations.allowsDeletion(table)) {
-            return false;
-        }
-        try {
-            checkCanDelete(key, table);
-            return true;
-        } catch (BobbinException e) {
-            if (metastore.get().hasLedger() || !e.getFailure().hasCode(StandardErrorCode.NOT_SUPPORTED)) {
-                throw e;
-            }
-            return false;
-        }
-    }
-
-    private static MoveRelation planDrop(QualifiedName name, ViewMetadata view) {
-        return new MoveRelation(
-                Kind.VIEW,
-                name,
-                view.uuid(),
-                null,
-                IcebergViews.findOwnedDirectory(view).orElse(null),
-                null);
+    /** Begins to delete the garbage of the tables and views that have or had that name, without waiting for its retention. */
+    public ChangeHandle beginPurgeGarbage(String key, String schema, String table) {
+        QualifiedName name = new QualifiedName(schema, table);
+        return createHandle(key, name, new PurgeGarbage(name));
     }
 
     @Override
@@ -383,12 +371,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 key,
                 name,
                 new MoveRelation(
-                        Kind.TABLE,
-                        name,
-                        getMetadata(name).uuid(),
-                        new QualifiedName(newSchema, newTable),
-                        null,
-                        null));
+                        Kind.TABLE, name, getMetadata(name).uuid(), new QualifiedName(newSchema, newTable), null));
     }
 
     @Override
@@ -418,7 +401,6 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                         viewName,
                         getViewMetadata(viewName).uuid(),
                         new QualifiedName(newSchema, newName),
-                        null,
                         null));
     }
 
@@ -478,41 +460,31 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         (connected.hasLedger() ? Map.of(change.idempotencyKey(), payload.change()) : steps)
                 .forEach((key, step) -> outcomes.put(
                         key,
-                        new Committer(connected, storage, reader, calls, key, step, payload.clientKey())
+                        new Committer(connected, storage, garbage, reader, calls, key, step, payload.clientKey())
                                 .commit(
                                         decodeFiles(files),
                                         isCascadeUnfinished && dropsExistingSchema(step)
                                                 ? fence.forFirstCall()
                                                 : fence)));
-        PeerCatalogs peers = ClusterCatalogs.createForCommit(peerCatalogs.get());
-        if (!connected.hasLedger()) {
-            FileCleaner cleaner = new FileCleaner(connected, storage, peers);
-            steps.forEach((key, step) -> purgeEarly(cleaner, key, step, requireNonNull(outcomes.get(key))));
-        }
+
         ChangeOutcome outcome = requireNonNull(outcomes.get(change.idempotencyKey()));
-        if (outcome.rejection() != null) {
-            steps.keySet()
-                    .forEach(key -> outcomes.computeIfAbsent(
-                            key,
-                            _ -> calls.call("read its ledger", () -> connected.findOutcome(key))
-                                    .orElse(outcome)));
-            return new CommitResult.Rejected(
-                    new BobbinException(addCompletedDrops(outcome.rejection(), steps, outcomes), null));
-        }
+        steps.keySet()
+                .forEach(key -> outcomes.computeIfAbsent(
+                        key,
+                        _ -> calls.call("read its ledger", () -> connected.findOutcome(key))
+                                .orElse(outcome)));
         List<String> warnings;
         try {
-            warnings = calls.call(
-                    "delete the files of " + change, () -> payload.change().deleteFiles(connected, storage, peers));
+            warnings = changeGarbage.finishCommit(steps, outcomes);
         } catch (BobbinException e) {
-            if (payload.change() instanceof RemoveOrphanFiles) {
-                if (!CatalogCalls.isPermanent(e)) {
-                    throw e;
-                }
-                return new CommitResult.Rejected(e);
+            if (!CatalogCalls.isPermanent(e)) {
+                throw e;
             }
-            warnings = List.of(
-                    "The snapshots are expired, but the deletion of their files is incomplete: %s. Repeat the statement once that is resolved, or run remove_orphan_files"
-                            .formatted(e.getMessage()));
+            return new CommitResult.Rejected(e);
+        }
+        if (outcome.rejection() != null) {
+            return new CommitResult.Rejected(
+                    new BobbinException(addCompletedDrops(outcome.rejection(), steps, outcomes), null));
         }
         warnings.forEach(warning -> LOG.warn("{}: {}", change.target(), warning));
         return new CommitResult.Committed(outcome.rowCount(), warnings);
@@ -536,17 +508,6 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
                 ? rejection
                 : rejection.withMessage("%s. The statement has dropped %d of its tables and views: %s"
                         .formatted(rejection.message(), names.size(), String.join(", ", names)));
-    }
-
-    /** Without a ledger, the clean-up knows only the statement's outcome, and not that of each table of a schema. */
-    private void purgeEarly(FileCleaner cleaner, String key, CatalogChange step, ChangeOutcome outcome) {
-        if (step instanceof MoveRelation move && outcome.rejection() == null) {
-            try {
-                calls.run("delete the files of " + move.name(), () -> cleaner.purgeFiles(key, move, true));
-            } catch (BobbinException e) {
-                LOG.warn("Leaving the files of {} to the clean-up: {}", move.name(), e.getMessage());
-            }
-        }
     }
 
     /** Returns why {@code files} must be rejected. It throws if they cannot be committed now, but an earlier call may succeed. */
@@ -576,7 +537,7 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
         return Optional.empty();
     }
 
-    /** A drop also deletes the files of the table's running writes. */
+    /** The collector also deletes the files of a dropped table's running writes. */
     private boolean wasDropped(TableIdentity table) {
         return table.uuid() != null
                 && findMetadata(table.name()).filter(table::matches).isEmpty();
@@ -586,11 +547,10 @@ public final class WritableIcebergCatalog extends IcebergCatalog implements Writ
     public void cleanUp(ChangeHandle change, List<byte[]> keptFiles, boolean committed) {
         decodePayload(change)
                 .getSteps(change.idempotencyKey())
-                .forEach((key, step) -> calls.run(
-                        "remove the unused files of " + change,
-                        () -> new FileCleaner(
-                                        metastore.get(), storage, ClusterCatalogs.createForCleanUp(peerCatalogs.get()))
-                                .cleanUp(key, step, decodeFiles(keptFiles), committed)));
+                .forEach((key, step) -> calls.run("remove the unused files of " + change, () -> {
+                    new FileCleaner(metastore.get(), storage).cleanUp(key, step, decodeFiles(keptFiles), committed);
+                    changeGarbage.finishCleanUp(key, step, committed);
+                }));
     }
 
     private static IcebergSnapshot getSnapshot(Table table) {

@@ -1,11 +1,8 @@
 package dev.bobbin.connectors.iceberg.change;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
-import dev.bobbin.filesystem.FileStorage;
-import java.util.List;
 import java.util.Optional;
 
 /** One statement's change of a catalog. */
@@ -17,6 +14,8 @@ public sealed interface CatalogChange
                 ViewChange.CommentView,
                 MoveRelation,
                 DropDamagedRelation,
+                UndropTable,
+                PurgeGarbage,
                 TableChange {
     /**
      * Reads the catalog and returns the update that makes the change on that state.
@@ -29,15 +28,6 @@ public sealed interface CatalogChange
     /** Returns the outcome if the change's target shows that it has taken effect, for a metastore without a ledger. An empty result
      * is no proof that it has not. */
     Optional<ChangeOutcome> findEffect(Metastore metastore, String key);
-
-    /**
-     * Deletes the files whose removal is the purpose of the change. It follows the commit, and may be repeated.
-     *
-     * @return warnings about the files that stay
-     */
-    default List<String> deleteFiles(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
-        return List.of();
-    }
 
     static Optional<ChangeOutcome> toEffect(boolean isApplied) {
         return isApplied ? Optional.of(ChangeOutcome.ofRows(0, null)) : Optional.empty();

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param newFiles records the metadata files that this attempt writes
  */
 public record CommitAttempt(
-        String key, List<WrittenFile> files, Metastore metastore, SplitReader reader, StorageFileIo newFiles) {
+        String key,
+        List<WrittenFile> files,
+        Metastore metastore,
+        SplitReader reader,
+        StorageFileIo newFiles,
+        GarbageRecorder garbage) {
     /** Returns the update from {@code base} to {@code start} with one more snapshot, which adds the files. */
     CommitDecision appendFiles(
             QualifiedName name, @Nullable TableMetadata base, TableMetadata start, PartitionSpec spec) {

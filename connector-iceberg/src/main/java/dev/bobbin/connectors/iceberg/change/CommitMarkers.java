@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.change;
 
 import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.filesystem.FileStorage;
 import java.util.List;
@@ -17,16 +18,10 @@ import org.jspecify.annotations.Nullable;
  * marker is written before the fence, so if a new leader finds none, no earlier leader has sent a swap or ever will.
  */
 public record CommitMarkers(FileStorage storage, String directory) {
-    private static final String SWAP_SUFFIX = ".commit";
-    private static final String CREATION_SUFFIX = ".created";
     private static final Pattern SWAP_NAME = Pattern.compile(".*/(\\d+)_(-?\\d+)_(-?\\d+)\\.commit", Pattern.DOTALL);
 
     /** A swap that may have been sent. {@code number} is its number in {@link RecentCommits}. */
     public record SentSwap(long number, long baseSnapshotId, long snapshotId) {}
-
-    public static boolean isMarker(String location) {
-        return location.endsWith(SWAP_SUFFIX) || location.endsWith(CREATION_SUFFIX);
-    }
 
     public static long getSnapshotId(@Nullable TableMetadata table) {
         return table == null || table.currentSnapshot() == null
@@ -35,7 +30,7 @@ public record CommitMarkers(FileStorage storage, String directory) {
     }
 
     public Set<String> listLocations() {
-        return Set.copyOf(Sets.filter(storage.listAllFiles(directory).keySet(), CommitMarkers::isMarker));
+        return Set.copyOf(Sets.filter(storage.listAllFiles(directory).keySet(), IcebergLocations::isCommitMarker));
     }
 
     public List<SentSwap> listSwaps() {
@@ -49,17 +44,18 @@ public record CommitMarkers(FileStorage storage, String directory) {
 
     public void markSwap(Update.PutTable put, StorageFileIo newFiles) {
         newFiles.createEmptyFile(directory + "/" + new RecentCommits(put.updated()).getLastNumber() + "_"
-                + getSnapshotId(put.base()) + "_" + getSnapshotId(put.updated()) + SWAP_SUFFIX);
+                + getSnapshotId(put.base()) + "_" + getSnapshotId(put.updated()) + IcebergLocations.SWAP_MARKER_SUFFIX);
     }
 
     /** Records that the change created the table that has {@code uuid}. Returns false if it had created another one before. */
     public boolean markCreation(String uuid) {
         String prefix = directory + "/" + uuid + "_";
         List<String> earlier = listLocations().stream()
-                .filter(location -> location.endsWith(CREATION_SUFFIX))
+                .filter(location -> location.endsWith(IcebergLocations.CREATION_MARKER_SUFFIX))
                 .toList();
         if (earlier.isEmpty()) {
-            new StorageFileIo(storage).createEmptyFile(prefix + UUID.randomUUID() + CREATION_SUFFIX);
+            new StorageFileIo(storage)
+                    .createEmptyFile(prefix + UUID.randomUUID() + IcebergLocations.CREATION_MARKER_SUFFIX);
         }
         return earlier.isEmpty() || earlier.stream().anyMatch(location -> location.startsWith(prefix));
     }

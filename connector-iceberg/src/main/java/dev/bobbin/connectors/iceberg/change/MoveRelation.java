@@ -15,15 +15,14 @@ import org.jspecify.annotations.Nullable;
  * Renames or drops the table or view that has {@code uuid}.
  *
  * @param newName null to drop it
- * @param ownedDirectory the location of a dropped table or view if Bobbin chose a unique name for it, and otherwise null
- * @param metadataLocation the metadata file of a dropped table when the change began; null if its files stay
+ * @param metadataLocation the metadata file of a dropped table or view when the change began
  */
 public record MoveRelation(
         Kind kind,
         QualifiedName name,
         @Nullable String uuid,
         @Nullable QualifiedName newName,
-        @Nullable String ownedDirectory,
+
         @Nullable String metadataLocation)
         implements CatalogChange {
     @Override

@@ -3,8 +3,7 @@ package dev.bobbin.connectors.iceberg.change;
 import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.AttemptRecords;
-import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
-import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.NamedTable;
@@ -24,7 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
-/** Deletes the files in a table's data and metadata directories that no metadata refers to and no running statement may commit. */
+/** Records as garbage the files in a table's data and metadata directories that no metadata refers to and no running statement may commit. */
 public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) implements TableChange {
     /** The default of {@code query_max_run_time}. The files of a write without an outcome stay this long. */
     private static final Duration MAX_WRITE_DURATION = Duration.ofDays(100);
@@ -52,8 +51,8 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
     }
 
     /** It reads the listing, the outcomes and the table in this order, so the table shows every write that counts as ended. */
-    @Override
-    public List<String> deleteFiles(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
+    public List<String> recordGarbage(String key, Metastore metastore, GarbageRecorder recorder) {
+        FileStorage storage = recorder.storage();
         Instant now = Instant.now();
         Map<String, Instant> files = new TreeMap<>();
         table.searchCatalog(metastore).stream()
@@ -61,7 +60,8 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
                 .flatMap(found -> getDirectories(found.metadata()))
                 .forEach(directory -> files.putAll(storage.listAllFiles(directory)));
         Set<String> endedKeys = new HashSet<>(Sets.filter(
-                getWriteKeys(files.keySet()), key -> metastore.findOutcome(key).isPresent()));
+                IcebergLocations.getWriteKeys(files.keySet()),
+                writeKey -> metastore.findOutcome(writeKey).isPresent()));
         NamedTable named = table.searchCatalog(metastore).stream().findFirst().orElse(null);
         if (named == null) {
             return List.of("Kept all files, because the catalog no longer has table " + table.name());
@@ -69,10 +69,10 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
         TableMetadata current = named.metadata();
         Set<String> referenced = new HashSet<>(
                 TableFiles.list(current, new StorageFileIo(storage), false).getNormalizedLocations());
-        endedKeys.addAll(getWriteKeys(referenced));
+        endedKeys.addAll(IcebergLocations.getWriteKeys(referenced));
         endedKeys.addAll(Sets.filter(
-                getWriteKeys(files.keySet()),
-                key -> new RecentCommits(current).findOutcome(key).isPresent()));
+                IcebergLocations.getWriteKeys(files.keySet()),
+                writeKey -> new RecentCommits(current).findOutcome(writeKey).isPresent()));
         // A symbolic link can give a referenced file a second path, but not another name.
         Set<String> referencedNames =
                 referenced.stream().map(IcebergLocations::getFileName).collect(Collectors.toSet());
@@ -84,23 +84,17 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
                                         getProtectionPeriod(file.getKey(), endedKeys)
                                                 .toMillis()))
                                 .isAfter(now));
-        return new DeletionGuard(metastore, storage, peers).deleteOrphanFiles(named, files.keySet());
+        return recorder.recordOrphans(key, named, files.keySet());
     }
 
     private static Duration getProtectionPeriod(String location, Set<String> endedKeys) {
-        if (CommitMarkers.isMarker(location)
+        if (IcebergLocations.isCommitMarker(location)
                 || IcebergLocations.findWriteKey(location)
                         .filter(key -> !endedKeys.contains(key))
                         .isPresent()) {
             return MAX_WRITE_DURATION;
         }
         return AttemptRecords.isMetadataFile(location) ? MAX_COMMIT_DURATION : Duration.ZERO;
-    }
-
-    private static Set<String> getWriteKeys(Set<String> locations) {
-        return locations.stream()
-                .flatMap(location -> IcebergLocations.findWriteKey(location).stream())
-                .collect(Collectors.toSet());
     }
 
     private static Stream<String> getDirectories(TableMetadata table) {

@@ -10,12 +10,14 @@ import dev.bobbin.connectors.iceberg.change.CommitMarkers.SentSwap;
 import dev.bobbin.connectors.iceberg.change.CreateTable;
 import dev.bobbin.connectors.iceberg.change.DropDamagedRelation;
 import dev.bobbin.connectors.iceberg.change.MoveRelation;
+import dev.bobbin.connectors.iceberg.change.PurgeGarbage;
 import dev.bobbin.connectors.iceberg.change.RecentCommits;
 import dev.bobbin.connectors.iceberg.change.RemoveOrphanFiles;
 import dev.bobbin.connectors.iceberg.change.SchemaChange;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.change.TableChange;
 import dev.bobbin.connectors.iceberg.change.TableIdentity;
+import dev.bobbin.connectors.iceberg.change.UndropTable;
 import dev.bobbin.connectors.iceberg.change.ViewChange;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
@@ -42,7 +44,10 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
         return switch (change) {
             case SnapshotChange snapshotChange ->
                 findTargetEffect().orElseGet(() -> findSnapshotEffect(snapshotChange));
-            case RemoveOrphanFiles _, DropDamagedRelation _ -> Effect.Status.NOT_APPLIED;
+            case RemoveOrphanFiles _, DropDamagedRelation _, PurgeGarbage _ -> Effect.Status.NOT_APPLIED;
+            // A registration is conditional only on a free name, so it is sent once.
+            case UndropTable _ ->
+                mayHaveSent ? findTargetEffect().orElse(Effect.Status.UNKNOWN) : Effect.Status.NOT_APPLIED;
             // A drop or a rename leaves no key, so before its first swap, what looks like its effect is another
             // statement's.
             case MoveRelation move -> mayHaveSent ? findMoveEffect(move) : Effect.Status.NOT_APPLIED;
@@ -73,6 +78,7 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
                         : findTableEffect(tables, List.of(new RecentCommits(put.updated()).getLastNumber()));
             }
             case Update.PutView _ -> findTargetEffect().or(this::searchViews).orElse(Effect.Status.NOT_APPLIED);
+            case Update.RegisterTable _ -> findTargetEffect().orElse(Effect.Status.NOT_APPLIED);
             default -> findEffect(false);
         };
         return effect instanceof Effect.Pending ? Effect.Status.NOT_APPLIED : effect;

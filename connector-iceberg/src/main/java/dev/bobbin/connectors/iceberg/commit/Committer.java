@@ -11,6 +11,7 @@ import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.change.TableChange;
 import dev.bobbin.connectors.iceberg.deletion.AttemptRecords;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
@@ -46,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public record Committer(
         Metastore metastore,
         FileStorage storage,
+        GarbageRecorder garbage,
         SplitReader reader,
         CatalogCalls calls,
         String key,
@@ -98,7 +100,8 @@ public record Committer(
 
     private ChangeOutcome commitDespiteConflicts(List<WrittenFile> files, CommitFence fence, SentSwaps swaps) {
         for (int tryCount = 1; tryCount <= MAX_TRY_COUNT; tryCount++) {
-            CommitAttempt attempt = new CommitAttempt(key, files, metastore, reader, new StorageFileIo(storage));
+            CommitAttempt attempt =
+                    new CommitAttempt(key, files, metastore, reader, new StorageFileIo(storage), garbage);
             Optional<ChangeOutcome> outcome = calls.call("read its ledger", () -> metastore.findOutcome(key))
                     .or(() -> tryCommit(attempt, fence, swaps));
             if (outcome.isPresent()) {

@@ -49,8 +49,7 @@ record CreationEvidence(Metastore metastore, FileStorage storage, String key, Cr
         CommitMarkers markers = new CommitMarkers(storage, create.directory());
         TableMetadata table = metastore.findTable(name).orElse(null);
         // Other engines copy a table's properties, but not its snapshots.
-        if (table == null
-                || markers.listSwaps().stream().noneMatch(swap -> table.snapshot(swap.snapshotId()) != null)) {
+        if (table == null || new RecentCommits(table).findSnapshotOutcome(key).isEmpty()) {
             return;
         }
         boolean isUnchanged =

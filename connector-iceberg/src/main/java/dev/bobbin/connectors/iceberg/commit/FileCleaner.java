@@ -5,13 +5,10 @@ import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.iceberg.change.CreateTable;
-import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
 import dev.bobbin.connectors.iceberg.change.MoveRelation;
 import dev.bobbin.connectors.iceberg.change.RecentCommits;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.deletion.AttemptRecords;
-import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
-import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
@@ -35,8 +32,8 @@ import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.LocationUtil;
 
-/** Removes the files that a decided change has made garbage. Every step can be repeated. */
-public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs peers) {
+/** Removes the files that a decided change has written and that no catalog has ever referred to. Every step can be repeated. */
+public record FileCleaner(Metastore metastore, FileStorage storage) {
     public void cleanUp(String key, CatalogChange change, List<WrittenFile> keptFiles, boolean committed) {
         if (change instanceof SnapshotChange snapshotChange) {
             Optional<ChangeOutcome> recorded =
@@ -59,27 +56,6 @@ public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs
                     key, snapshotChange, recorded.filter(outcome -> outcome.rejection() == null), keptFiles, committed);
         } else if (change instanceof MoveRelation move) {
             metastore.undoMove(key, move.kind(), move.name());
-            purgeFiles(key, move, committed);
-        } else if (change instanceof ExpireSnapshots expiry && committed) {
-            // The statement has reported the files that must stay.
-            var _ = expiry.finishExpiries(metastore, storage, peers);
-        }
-    }
-
-    /**
-     * Deletes the files of the table or view that {@code move} has dropped, if any.
-     *
-     * @param committed whether the caller has proof of the drop
-     */
-    public void purgeFiles(String key, MoveRelation move, boolean committed) {
-        Optional<ChangeOutcome> recorded = metastore.findOutcome(key);
-        String location = recorded.isPresent()
-                ? recorded.get().droppedMetadataLocation()
-                : committed ? move.metadataLocation() : null;
-        if (location != null && move.kind() == Kind.TABLE) {
-            getGuard().purgeTable(location, move.ownedDirectory());
-        } else if (location != null) {
-            getGuard().purgeView(location, move.ownedDirectory());
         }
     }
 
@@ -93,7 +69,7 @@ public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs
                     .filter(table -> hasWinner
                             ? new RecentCommits(table).findSnapshotOutcome(key).isPresent()
                             : change.table().matches(table))
-                    .ifPresent(table -> getGuard().deleteFilesOfLosers(attempts, table));
+                    .ifPresent(attempts::deleteFilesOfLosers);
         }
     }
 
@@ -155,19 +131,17 @@ public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs
             return;
         }
         if (commit.isEmpty() && !committed) {
-            getGuard()
-                    .deleteUncommittedFiles(
-                            change instanceof CreateTable create && create.ownsLocation()
-                                    ? create.location()
-                                    : change.directory(),
-                            Set.of());
+            storage.cleanDirectory(
+                    change instanceof CreateTable create && create.ownsLocation()
+                            ? create.location()
+                            : change.directory(),
+                    Set.of());
         } else if (commit.isPresent() ? commit.get().filesDigest() == null : isIgnoredCreation(key, change)) {
-            getGuard().deleteUncommittedFiles(change.directory(), markers);
+            storage.cleanDirectory(change.directory(), markers);
         } else if (commit.isEmpty()
                 || Objects.equals(commit.get().filesDigest(), WrittenFile.computeDigest(keptFiles))) {
-            getGuard()
-                    .deleteUncommittedFiles(
-                            change.directory(), Sets.union(markers, selectCommittedLocations(key, change, keptFiles)));
+            storage.cleanDirectory(
+                    change.directory(), Sets.union(markers, selectCommittedLocations(key, change, keptFiles)));
         }
     }
 
@@ -192,9 +166,5 @@ public record FileCleaner(Metastore metastore, FileStorage storage, PeerCatalogs
                 .filter(file -> !hasVectors || file.deletion() == null)
                 .map(WrittenFile::location)
                 .collect(Collectors.toSet());
-    }
-
-    private DeletionGuard getGuard() {
-        return new DeletionGuard(metastore, storage, peers);
     }
 }

@@ -4,8 +4,13 @@ import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
+import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
+import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
+import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
@@ -21,6 +26,7 @@ import dev.bobbin.filesystem.StorageConfig;
 import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.registry.CatalogConfig;
+import dev.bobbin.spi.write.ClusterIdentity;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -37,14 +43,40 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
     private static final List<ConfigKey<String>> JDBC_SECRET_KEYS =
             List.of(IcebergConfig.CATALOG_URI, IcebergConfig.JDBC_PASSWORD);
 
-    WritableIcebergCatalog createCatalog(FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
+    WritableIcebergCatalog createCatalog(
+            FooterCache footers, ClusterIdentity cluster, Supplier<List<IcebergCollector>> otherCatalogs) {
         FileStorage storage = StorageConfig.createStorage(config);
-        return switch (config.getValue(CatalogConfig.TYPE)) {
-            case "iceberg" -> createDirectoryCatalog(storage, footers, peers);
-            case "iceberg-jdbc" -> createJdbcCatalog(storage, footers, peers);
-            case "iceberg-rest" -> createRestCatalog(storage, footers, peers);
+        String type = config.getValue(CatalogConfig.TYPE);
+        boolean hasLog = type.equals("iceberg");
+        Warehouse warehouse = createWarehouse(findRoot(), hasLog);
+        GarbageRecorder garbage = new GarbageRecorder(
+                storage,
+                new GarbageStore(
+                        storage,
+                        warehouse,
+                        hasLog ? "catalog-log" : getRegisteredName(),
+                        config.getValue(IcebergConfig.GARBAGE_RETENTION)),
+                new StorageClaims(storage, cluster));
+        Supplier<Metastore> metastore = switch (type) {
+            case "iceberg" -> {
+                PointerStore store = createDirectoryStore();
+                yield () -> new PointerMetastore(store, new StorageFileIo(storage), warehouse);
+            }
+            case "iceberg-jdbc" -> {
+                Supplier<PointerStore> connector = createJdbcConnector(false);
+                yield () -> new PointerMetastore(connector.get(), new StorageFileIo(storage), warehouse);
+            }
+            case "iceberg-rest" -> createRestConnector(garbage);
             default -> throw config.createError(CatalogConfig.TYPE, "iceberg, iceberg-jdbc or iceberg-rest");
         };
+        CatalogCalls calls =
+                createCalls(type.equals("iceberg-jdbc") ? JDBC_SECRET_KEYS : List.of(IcebergConfig.REST_TOKEN));
+        return new WritableIcebergCatalog(
+                calls, metastore, garbage, footers, getIdentity(), mountChecks, otherCatalogs);
+    }
+
+    private String getRegisteredName() {
+        return config.findValue(IcebergConfig.JDBC_CATALOG_NAME).orElse(config.name());
     }
 
     /** Returns whether other engines can register existing tables in the catalog. */
@@ -88,7 +120,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                 CatalogCalls calls = createCalls(JDBC_SECRET_KEYS);
                 FileStorage storage = StorageConfig.createStorage(config);
                 yield new CatalogBackup(
-                        calls.call("connect", createJdbcConnector(storage, true)),
+                        calls.call("connect", createJdbcConnector(true)),
                         storage,
                         createWarehouse(findRoot(), false),
                         identity,
@@ -114,25 +146,11 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
         return new DirectoryPointerStore(Path.of(warehouse));
     }
 
-    private WritableIcebergCatalog createDirectoryCatalog(
-            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
-        String warehouse = StorageConfig.getRoot(config);
-        PointerStore store = createDirectoryStore();
-        return new WritableIcebergCatalog(
-                createCalls(List.of()),
-                () -> new PointerMetastore(store, new StorageFileIo(storage), createWarehouse(warehouse, true)),
-                storage,
-                footers,
-                getIdentity(),
-                mountChecks,
-                peers);
-    }
-
     private Warehouse createWarehouse(@Nullable String root, boolean holdsAllTables) {
         return new Warehouse(config.getKeyName(StorageConfig.LOCATION), root, holdsAllTables);
     }
 
-    private Supplier<PointerStore> createJdbcConnector(FileStorage storage, boolean mustExist) {
+    private Supplier<PointerStore> createJdbcConnector(boolean mustExist) {
         String uri = config.getValue(IcebergConfig.CATALOG_URI);
         if (!uri.startsWith("jdbc:postgresql:") && !uri.startsWith(SQLITE_PREFIX)) {
             throw config.createError(IcebergConfig.CATALOG_URI, "a JDBC URL of PostgreSQL or SQLite");
@@ -148,9 +166,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                 String.valueOf(TIMEOUT.toMillis())));
         config.findValue(IcebergConfig.JDBC_USER).ifPresent(user -> properties.put("jdbc.user", user));
         config.findValue(IcebergConfig.JDBC_PASSWORD).ifPresent(password -> properties.put("jdbc.password", password));
-        String registeredName =
-                config.findValue(IcebergConfig.JDBC_CATALOG_NAME).orElse(config.name());
-        String root = findRoot();
+        String registeredName = getRegisteredName();
         return () -> {
             if (mustExist && !JdbcPointerStore.hasCatalog(registeredName, uri, properties)) {
                 throw new ConfigurationException("The database has no catalog '%s'; check %s and %s"
@@ -159,27 +175,11 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                                 config.getKeyName(IcebergConfig.CATALOG_URI),
                                 config.getKeyName(IcebergConfig.JDBC_CATALOG_NAME)));
             }
-            return new JdbcPointerStore(registeredName, uri, properties, root, storage);
+            return new JdbcPointerStore(registeredName, uri, properties);
         };
     }
 
-    private WritableIcebergCatalog createJdbcCatalog(
-            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
-        Supplier<PointerStore> connector = createJdbcConnector(storage, false);
-        String warehouse = findRoot();
-        return new WritableIcebergCatalog(
-                createCalls(JDBC_SECRET_KEYS),
-                () -> new PointerMetastore(
-                        connector.get(), new StorageFileIo(storage), createWarehouse(warehouse, false)),
-                storage,
-                footers,
-                getIdentity(),
-                mountChecks,
-                peers);
-    }
-
-    private WritableIcebergCatalog createRestCatalog(
-            FileStorage storage, FooterCache footers, Supplier<List<WritableIcebergCatalog>> peers) {
+    private Supplier<Metastore> createRestConnector(GarbageRecorder garbage) {
         String uri = config.getValue(IcebergConfig.CATALOG_URI);
         if (!uri.startsWith("http://") && !uri.startsWith("https://")) {
             throw config.createError(IcebergConfig.CATALOG_URI, "an HTTP or HTTPS URL");
@@ -201,14 +201,8 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
         config.findValue(IcebergConfig.REST_WAREHOUSE).ifPresent(warehouse -> properties.put("warehouse", warehouse));
         config.findValue(IcebergConfig.REST_TOKEN)
                 .ifPresent(token -> properties.putAll(Map.of("token", token, "token-refresh-enabled", "false")));
-        return new WritableIcebergCatalog(
-                createCalls(List.of(IcebergConfig.REST_TOKEN)),
-                () -> new RestMetastore(config.name(), properties, new StorageFileIo(storage)),
-                storage,
-                footers,
-                getIdentity(),
-                mountChecks,
-                peers);
+        return () -> new RestMetastore(
+                config.name(), properties, new StorageFileIo(garbage.storage()), garbage::tryRecordDrop);
     }
 
     private CatalogCalls createCalls(List<ConfigKey<String>> secretKeys) {

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.config;
 
 import dev.bobbin.core.config.ConfigKey;
+import java.time.Duration;
 import java.util.List;
 
 /** The keys of an Iceberg catalog, besides those of its storage. */
@@ -11,6 +12,10 @@ public final class IcebergConfig {
             "ID that `bobbin warehouse create` has stored in the local location and beside the SQLite file of a catalog of type iceberg or iceberg-jdbc. Required for those.");
     public static final ConfigKey<String> CATALOG_URI =
             ConfigKey.ofString("catalog.<name>.uri", null, "JDBC or HTTP URL of an Iceberg catalog.");
+    public static final ConfigKey<Duration> GARBAGE_RETENTION = ConfigKey.ofDuration(
+            "catalog.<name>.garbage-retention",
+            "7d",
+            "How long the files of dropped tables, expired snapshots and removed orphans stay before the collector deletes them.");
     public static final ConfigKey<String> JDBC_CATALOG_NAME = ConfigKey.ofString(
             "catalog.<name>.jdbc.catalog-name",
             null,
@@ -24,8 +29,15 @@ public final class IcebergConfig {
     public static final ConfigKey<String> REST_TOKEN =
             ConfigKey.ofString("catalog.<name>.rest.token", null, "Bearer token for a REST catalog.");
 
-    static final List<ConfigKey<?>> KEYS =
-            List.of(WAREHOUSE_ID, CATALOG_URI, JDBC_CATALOG_NAME, JDBC_USER, JDBC_PASSWORD, REST_WAREHOUSE, REST_TOKEN);
+    static final List<ConfigKey<?>> KEYS = List.of(
+            WAREHOUSE_ID,
+            CATALOG_URI,
+            GARBAGE_RETENTION,
+            JDBC_CATALOG_NAME,
+            JDBC_USER,
+            JDBC_PASSWORD,
+            REST_WAREHOUSE,
+            REST_TOKEN);
 
     private IcebergConfig() {}
 }

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.config;
 
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.core.config.Configuration;
@@ -14,6 +15,7 @@ import dev.bobbin.spi.registry.CatalogConfig;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Connector;
 import dev.bobbin.spi.registry.ConnectorContext;
+import dev.bobbin.spi.write.ClusterIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,11 +48,12 @@ public final class IcebergConnector implements Connector {
                     name,
                     settings.createCatalog(
                             footers,
+                            context.getClusterIdentity(),
                             () -> catalogs.entrySet().stream()
                                     .filter(peer -> !peer.getKey().equals(name))
                                     // Either catalog may hold the registration, and the other one the original.
                                     .filter(peer -> sharedNames.contains(name) || sharedNames.contains(peer.getKey()))
-                                    .map(Map.Entry::getValue)
+                                    .map(peer -> peer.getValue().getGarbageCollector())
                                     .toList()));
             if (settings.acceptsRegistrations()) {
                 sharedNames.add(name);
@@ -74,5 +77,16 @@ public final class IcebergConnector implements Connector {
             throw new ConfigurationException("The configuration has no catalog '%s'".formatted(name));
         }
         return new CatalogSettings(new CatalogConfig(name, configuration), MountChecks.NONE).createBackup();
+    }
+
+    /** Returns the claims that {@code cluster} sees with the storage settings of the catalog {@code name}. */
+    public static StorageClaims createClaims(Configuration configuration, String name, ClusterIdentity cluster) {
+        CatalogConfig config = new CatalogConfig(name, configuration);
+        if (config.findValue(CatalogConfig.TYPE)
+                .filter(new IcebergConnector().getCatalogTypes()::contains)
+                .isEmpty()) {
+            throw new ConfigurationException("The configuration has no Iceberg catalog '%s'".formatted(name));
+        }
+        return new StorageClaims(StorageConfig.createStorage(config), cluster);
     }
 }

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.deletion;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.filesystem.FileStorage;
 import java.util.Arrays;
 import java.util.List;
@@ -42,8 +43,27 @@ public record AttemptRecords(FileStorage storage, String directory) {
                 .toList();
     }
 
+    /**
+     * Deletes the metadata files of the attempts whose snapshots {@code table} lacks.
+     *
+     * @param table the caller has proof that no such attempt has been committed, or ever will be
+     */
+    public void deleteFilesOfLosers(TableMetadata table) {
+        List<String> locations = readLocationsOfLosers(table).stream()
+                .filter(location -> IcebergLocations.getFileDirectories(table).stream()
+                        .anyMatch(parent -> IcebergLocations.isInside(location, parent)))
+                .toList();
+        if (!locations.isEmpty()) {
+            Set<String> live =
+                    TableFiles.list(table, new StorageFileIo(storage), false).getNormalizedLocations();
+            storage.deleteFiles(locations.stream()
+                    .filter(location -> !live.contains(IcebergLocations.normalize(location)))
+                    .toList());
+        }
+    }
+
     /** Returns the files of the attempts whose snapshots {@code table} lacks. A kill can leave a record incomplete. */
-    List<String> readLocationsOfLosers(TableMetadata table) {
+    private List<String> readLocationsOfLosers(TableMetadata table) {
         Set<String> committedNames = table.snapshots().stream()
                 .map(snapshot -> snapshot.snapshotId() + SUFFIX)
                 .collect(Collectors.toSet());

@@ -11,8 +11,8 @@ import org.apache.iceberg.io.FileIO;
  * @param catalog lists that catalog again
  * @param io reads files with that catalog's settings
  */
-public record ListedRelation(RelationSummary summary, Supplier<List<RelationSummary>> catalog, FileIO io) {
-    public static List<ListedRelation> listAll(Supplier<List<RelationSummary>> catalog, FileIO io) {
+record ListedRelation(RelationSummary summary, Supplier<List<RelationSummary>> catalog, FileIO io) {
+    static List<ListedRelation> listAll(Supplier<List<RelationSummary>> catalog, FileIO io) {
         return catalog.get().stream()
                 .map(summary -> new ListedRelation(summary, catalog, io))
                 .toList();

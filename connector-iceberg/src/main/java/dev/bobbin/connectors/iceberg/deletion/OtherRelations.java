@@ -31,47 +31,35 @@ import org.jspecify.annotations.Nullable;
 
 /** The other tables and views that may have files in a table's directories, or refer to its files. */
 final class OtherRelations {
-    /** Another table or view may use the files, and its metadata cannot be read. */
-    static final class UnreadableException extends RuntimeException {
-        UnreadableException(Object relation, @Nullable RuntimeException cause) {
-            super(
-                    "%s may use them, and its metadata cannot be read%s"
-                            .formatted(relation, cause == null ? "" : ": " + cause.getMessage()),
-                    cause);
-        }
-    }
-
     private static final int MAX_RELOAD_COUNT = 3;
 
-    private final RealLocations realLocations = new RealLocations();
+    private final RealLocations realLocations;
+    private final CatalogReferences references;
     private final FileStorage storage;
     private final FileIO io;
-    private final TableMetadata table;
+    private final RelationLayout table;
     private final List<ListedRelation> neighbors = new ArrayList<>();
     private final List<ListedRelation> importers = new ArrayList<>();
     private final Map<String, String> foreignUuids;
 
     /**
-     * @param relations those of the catalog and its peers, without the table's own entry
      * @param foreignUuids by location, of the metadata files of other tables and views in the table's metadata directory
      */
     OtherRelations(
-            FileStorage storage,
-            TableMetadata table,
-            List<ListedRelation> relations,
-            Map<String, String> foreignUuids) {
+            FileStorage storage, RelationLayout table, CatalogReferences references, Map<String, String> foreignUuids) {
         this.storage = storage;
         io = new StorageFileIo(storage);
         this.table = table;
+        this.references = references;
+        realLocations = references.getRealLocations();
         this.foreignUuids = foreignUuids;
         Set<String> uuids = new HashSet<>(foreignUuids.values());
-        Set<String> directories = IcebergLocations.getFileDirectories(table);
-        for (ListedRelation listed : relations) {
+        for (ListedRelation listed : references.getRelations()) {
             RelationSummary relation = listed.summary();
             if (relation.isUnavailable()
                     || hasSameUuid(relation)
                     || uuids.contains(relation.uuid())
-                    || overlaps(relation, directories)) {
+                    || overlaps(relation)) {
                 neighbors.add(listed);
             } else if (relation.mayImportFiles()) {
                 importers.add(listed);
@@ -79,7 +67,7 @@ final class OtherRelations {
         }
     }
 
-    /** Returns whether the catalog has the table itself under another name. */
+    /** Returns whether a catalog has the table itself, under any name. */
     boolean includesSameTable() {
         return neighbors.stream().map(ListedRelation::summary).anyMatch(this::hasSameUuid);
     }
@@ -91,7 +79,7 @@ final class OtherRelations {
     /**
      * Returns those of {@code locations} that another table or view refers to.
      *
-     * @throws UnreadableException if that is unknown
+     * @throws DeferredDeletionException if that is unknown
      */
     Set<String> selectUsed(Collection<String> locations) {
         Set<String> used = new HashSet<>();
@@ -113,21 +101,19 @@ final class OtherRelations {
     }
 
     /** A missing manifest counts as unreadable, since a newer version of the table may have taken over its files. */
-    private static void forEachFile(ListedRelation listed, Consumer<String> consumer) {
+    private void forEachFile(ListedRelation listed, Consumer<String> consumer) {
         RelationSummary relation = listed.summary();
         FileIO io = listed.io();
         String location = relation.metadataLocation();
         if (!relation.isReadable() || location == null) {
-            throw new UnreadableException(relation.name(), null);
+            throw createUnreadableError(relation.name(), null);
         }
         consumer.accept(location);
         if (relation.kind() == Kind.TABLE) {
             try {
-                TableFiles.list(MetadataFiles.readMetadata(io, location), io, false)
-                        .getLevels()
-                        .forEach(level -> level.forEach(consumer));
+                references.listUsedFiles(io, location).forEach(consumer);
             } catch (RuntimeException e) {
-                throw new UnreadableException(relation.name(), e);
+                throw createUnreadableError(relation.name(), e);
             }
         }
     }
@@ -139,7 +125,7 @@ final class OtherRelations {
     private void forEachFileOfImporter(ListedRelation listed, Consumer<String> consumer, int remainingReloadCount) {
         try {
             forEachFile(listed, consumer);
-        } catch (UnreadableException e) {
+        } catch (DeferredDeletionException e) {
             if (remainingReloadCount == 0 || Failure.from(e).hasCode(ConnectorErrorCode.STORAGE_ERROR)) {
                 throw e;
             }
@@ -151,7 +137,7 @@ final class OtherRelations {
             for (RelationSummary version : versions) {
                 String location = version.metadataLocation();
                 if (version.isUnavailable()) {
-                    throw new UnreadableException(version.name(), null);
+                    throw createUnreadableError(version.name(), null);
                 } else if (location != null && location.equals(importer.metadataLocation())) {
                     MetadataFiles.findMetadata(listed.io(), location)
                             .flatMap(metadata ->
@@ -183,7 +169,7 @@ final class OtherRelations {
                     MetadataDirectory.getHistory(version)
                             .forEach(file -> visitedNames.add(IcebergLocations.getFileName(file)));
                     allFiles.or(() -> MetadataFiles.readIfValid(() -> TableFiles.list(version, io, true)))
-                            .orElseThrow(() -> new UnreadableException("the table of " + location, null))
+                            .orElseThrow(() -> createUnreadableError("the table of " + location, null))
                             .getLevels()
                             .forEach(level -> level.forEach(consumer));
                 });
@@ -193,30 +179,40 @@ final class OtherRelations {
         // A version that was written after the listing may have expired the missing manifests, and kept their data
         // files.
         if (!isComplete
-                && MetadataDirectory.list(storage, IcebergLocations.getMetadataDirectory(table))
+                && MetadataDirectory.list(storage, table.metadataDirectory())
                         .readUuids(locations)
                         .containsValue(uuid)) {
-            throw new UnreadableException("the table of " + last, null);
+            throw createUnreadableError("the table of " + last, null);
         }
         if (visitedNames.isEmpty()
                 && MetadataFiles.readIfValid(() -> ViewMetadataParser.read(io, last))
                         .isEmpty()
                 && io.newInputFile(last).exists()) {
-            throw new UnreadableException("the table of " + last, null);
+            throw createUnreadableError("the table of " + last, null);
         }
     }
 
+    /** A table without a UUID would equal every other such table, so it counts only if its directories overlap. */
     private boolean hasSameUuid(RelationSummary relation) {
-        return relation.isReadable() && Objects.equals(relation.uuid(), table.uuid());
+        return relation.isReadable()
+                && Objects.equals(relation.uuid(), table.uuid())
+                && (table.uuid() != null || overlaps(relation));
     }
 
     /** A REST catalog does not reveal the location of a table that it cannot load, which may be its name, with or without a unique suffix. */
-    private boolean overlaps(RelationSummary relation, Set<String> directories) {
+    private boolean overlaps(RelationSummary relation) {
         if (relation.directories().isEmpty()) {
             return IcebergLocations.getFileName(IcebergLocations.normalize(table.location()))
                     .matches(Pattern.quote(relation.name().name()) + "([-_][-0-9a-f]{32,36})?");
         }
         return relation.directories().stream()
-                .anyMatch(other -> directories.stream().anyMatch(own -> realLocations.overlaps(own, other)));
+                .anyMatch(other -> table.directories().stream().anyMatch(own -> realLocations.overlaps(own, other)));
+    }
+
+    private static DeferredDeletionException createUnreadableError(Object relation, @Nullable RuntimeException cause) {
+        return new DeferredDeletionException(
+                "%s may use them, and its metadata cannot be read%s"
+                        .formatted(relation, cause == null ? "" : ": " + cause.getMessage()),
+                cause);
     }
 }

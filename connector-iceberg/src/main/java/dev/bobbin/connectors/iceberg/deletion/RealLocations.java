@@ -21,9 +21,15 @@ final class RealLocations {
         return directories.computeIfAbsent(IcebergLocations.normalize(directory), RealLocations::followLinks);
     }
 
+    /** A link below {@code directory} can lead to a directory that holds anything, so files behind it do not count. */
+    boolean isBelow(String fileLocation, String directory) {
+        return resolveFile(fileLocation).startsWith(resolveDirectory(directory) + "/");
+    }
+
     boolean overlaps(String first, String second) {
-        return IcebergLocations.isInside(resolveDirectory(first), resolveDirectory(second))
-                || IcebergLocations.isInside(resolveDirectory(second), resolveDirectory(first));
+        String firstPrefix = resolveDirectory(first) + "/";
+        String secondPrefix = resolveDirectory(second) + "/";
+        return firstPrefix.startsWith(secondPrefix) || secondPrefix.startsWith(firstPrefix);
     }
 
     /** The part of the path that is missing or inaccessible stays as it is. */

@@ -2,7 +2,7 @@ package dev.bobbin.connectors.iceberg.metastore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;

@@ -1,7 +1,7 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import java.nio.file.Path;

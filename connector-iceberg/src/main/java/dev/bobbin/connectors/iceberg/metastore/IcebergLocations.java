@@ -6,12 +6,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.LocationUtil;
 
 /** The directories of a table's files. */
 public final class IcebergLocations {
+    public static final String SWAP_MARKER_SUFFIX = ".commit";
+    public static final String CREATION_MARKER_SUFFIX = ".created";
+
     private static final Pattern LOCAL_SCHEME = Pattern.compile("^file:");
     private static final Pattern S3_SCHEME = Pattern.compile("^s3[an]:");
     private static final Pattern WRITE_FILE = Pattern.compile(".*/([0-9a-f]{32})/[^/]+", Pattern.DOTALL);
@@ -43,6 +47,18 @@ public final class IcebergLocations {
         return Optional.of(WRITE_FILE.matcher(location))
                 .filter(Matcher::matches)
                 .map(write -> write.group(1));
+    }
+
+    /** Returns the keys of the changes in whose directories {@code locations} are. */
+    public static Set<String> getWriteKeys(Set<String> locations) {
+        return locations.stream()
+                .flatMap(location -> findWriteKey(location).stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns whether the file is one of those that record the commit attempts of a change in a metastore without a ledger. */
+    public static boolean isCommitMarker(String location) {
+        return location.endsWith(SWAP_MARKER_SUFFIX) || location.endsWith(CREATION_MARKER_SUFFIX);
     }
 
     public static String getParent(String location) {

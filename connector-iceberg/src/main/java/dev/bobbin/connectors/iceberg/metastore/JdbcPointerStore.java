@@ -1,18 +1,15 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
-import com.google.common.base.Strings;
-import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Mutation;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.RemoveSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
-import dev.bobbin.filesystem.FileStorage;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,34 +30,26 @@ public final class JdbcPointerStore implements PointerStore {
 
     private final String catalog;
     private final JdbcDatabase database;
-    private final JdbcOrigins origins;
     private final JdbcTables tables;
     private volatile boolean ledgerExists;
-    /**
-     * @param properties with the Iceberg library's property names
-     * @param location the catalog's configured location, if it has one
-     */
-    public JdbcPointerStore(
-            String catalog,
-            String uri,
-            Map<String, String> properties,
-            @Nullable String location,
-            FileStorage storage) {
+    /** @param properties with the Iceberg library's property names */
+    public JdbcPointerStore(String catalog, String uri, Map<String, String> properties) {
         this.catalog = catalog;
         database = new JdbcDatabase(uri, properties);
-        origins = new JdbcOrigins(
-                database, catalog, uri, Strings.nullToEmpty(location), new OriginMarkers(database, catalog, storage));
+
         tables = new JdbcTables(database);
         tables.createMissingTables();
     }
 
-    /** Returns whether the database has a row of {@code catalog}. Unlike the constructor, it creates no table. */
+    /** Returns whether the database has a row of {@code catalog}, or only a ledger. Unlike the constructor, it creates no table. */
     public static boolean hasCatalog(String catalog, String uri, Map<String, String> properties) {
         try (JdbcDatabase database = new JdbcDatabase(uri, properties)) {
-            return Stream.of(JdbcTables.POINTERS, JdbcTables.SCHEMAS, DatabaseOrigin.TABLE)
+            List<String> names = Stream.of(JdbcTables.POINTERS, JdbcTables.SCHEMAS)
                     .filter(table -> database.hasColumn(table, "catalog_name"))
-                    .map("SELECT 1 FROM %s WHERE catalog_name = ? LIMIT 1"::formatted)
-                    .anyMatch(sql -> !database.queryRows(sql, catalog).isEmpty());
+                    .flatMap(table -> database.queryRows("SELECT DISTINCT catalog_name FROM " + table).stream())
+                    .map(List::getFirst)
+                    .toList();
+            return names.isEmpty() ? database.hasColumn(LEDGER, "outcome") : names.contains(catalog);
         }
     }
 
@@ -96,7 +85,6 @@ public final class JdbcPointerStore implements PointerStore {
                 catalog,
                 supportsViews(),
                 pointers,
-                origins.getOriginOfBackup(),
                 database.queryRows(
                         "SELECT namespace, property_key, property_value FROM iceberg_namespace_properties WHERE catalog_name = ?",
                         catalog));
@@ -150,16 +138,7 @@ public final class JdbcPointerStore implements PointerStore {
     }
 
     @Override
-    public Optional<OriginalStore> findOriginal(Collection<String> directories) {
-        createLedger();
-        return origins.findOriginal(directories);
-    }
-
-    @Override
     public boolean apply(String key, ChangeOutcome outcome, Mutation mutation) {
-        if (mutation instanceof SwapPointer(Pointer _, Pointer added) && added != null) {
-            origins.noteAvailableFile(added.metadataLocation());
-        }
         return runChange(key, outcome, connection -> applyMutation(connection, mutation));
     }
 
@@ -188,7 +167,6 @@ public final class JdbcPointerStore implements PointerStore {
     private boolean runChange(
             String key, ChangeOutcome outcome, ClientPool.Action<Boolean, Connection, SQLException> action) {
         createLedger();
-        origins.recordOrigin();
         return database.runTransaction(connection -> {
             if (database.isPostgres()) {
                 // The server ends the transaction of a paused coordinator, whose locks would block its successor.

@@ -17,11 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param schemaProperties rows of a namespace, a key and a value
  */
 record JdbcRestoreScript(
-        String catalog,
-        boolean hasViews,
-        List<Pointer> pointers,
-        DatabaseOrigin origin,
-        List<List<String>> schemaProperties) {
+        String catalog, boolean hasViews, List<Pointer> pointers, List<List<String>> schemaProperties) {
+
     private static final String FILE_NAME = "catalog-rows.sql";
 
     /** PostgreSQL nests comments, so it runs the statements. For SQLite the whole line is comments. */
@@ -37,14 +34,6 @@ record JdbcRestoreScript(
             DELETE FROM iceberg_namespace_properties WHERE catalog_name = %1$s;
             """.formatted(
                 quoteValue(catalog), JdbcTables.getPointersDefinition(hasViews), JdbcTables.SCHEMAS_DEFINITION));
-        script.append(DatabaseOrigin.TABLE_DEFINITION + ";\n")
-                .append(DatabaseOrigin.INITIAL_ROWS_INSERT + ";\n")
-                .append("DELETE FROM %s WHERE catalog_name = %s;\n"
-                        .formatted(DatabaseOrigin.TABLE, quoteValue(catalog)))
-                .append(formatInsert(
-                        DatabaseOrigin.TABLE,
-                        DatabaseOrigin.COLUMNS,
-                        Stream.of(origin.databaseId(), origin.address(), origin.location())));
         for (List<String> row : schemaProperties) {
             script.append(formatInsert(
                     "iceberg_namespace_properties", "namespace, property_key, property_value", row.stream()));

@@ -1,10 +1,8 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
-import dev.bobbin.connectors.iceberg.metastore.PointerStore.Mutation;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.spi.ConnectorErrorCode;
 import tools.jackson.core.JacksonException;
@@ -16,10 +14,10 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The stored form of the entries of {@code catalog-log} and of the outcomes in {@code bobbin_commits}: a JSON object of a
+ * The stored form of the entries of {@code catalog-log}, the outcomes in {@code bobbin_commits} and garbage records: a JSON object of a
  * record's components. An object without {@code version} has version 1. Every version stays readable.
  */
-final class LedgerFormat {
+public final class LedgerFormat {
     /** Version 2 adds {@code version} and {@code checksum}. */
     private static final int VERSION = 2;
 
@@ -36,24 +34,16 @@ final class LedgerFormat {
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
 
-    record Entry(String key, ChangeOutcome outcome, Mutation mutation) {
-        Entry {
-            requireNonNull(key, "key is null");
-            requireNonNull(outcome, "outcome is null");
-            requireNonNull(mutation, "mutation is null");
-        }
-    }
-
     private LedgerFormat() {}
 
-    static String encode(Record value) {
+    public static String encode(Record value) {
         ObjectNode object = MAPPER.valueToTree(value);
         object.put(VERSION_FIELD, VERSION);
         return new String(MAPPER.writeValueAsBytes(object.put(CHECKSUM_FIELD, computeChecksum(object))), UTF_8);
     }
 
     /** @param source names the file or the row in an error */
-    static <T extends Record> T decode(String text, Class<T> type, String source) {
+    public static <T extends Record> T decode(String text, Class<T> type, String source) {
         try {
             if (!(MAPPER.readTree(text) instanceof ObjectNode object)) {
                 throw createError(source, "is damaged: it is not a JSON object");

@@ -1,8 +1,6 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
-import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -47,20 +45,6 @@ public interface Metastore {
     /** Returns the pointer of a table or view whose metadata file is missing or invalid. A REST catalog does not reveal those. */
     default Optional<PointerStore.Pointer> findDamagedPointer(QualifiedName name, PointerStore.Kind kind) {
         return Optional.empty();
-    }
-
-    /**
-     * Returns whether the catalog is a copy of another one, which may still use the files in {@code directories}.
-     *
-     * @param properties those of the table or view that has the directories
-     */
-    default boolean sharesFilesWithOriginal(Collection<String> directories, Map<String, String> properties) {
-        return false;
-    }
-
-    /** Returns whether the name of the file at {@code metadataLocation} proves that no other catalog has written it. */
-    default boolean isOwnVersion(String metadataLocation) {
-        return false;
     }
 
     /** Returns the directory of a new table. */

@@ -6,11 +6,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
-import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
-import dev.bobbin.connectors.iceberg.metastore.PointerStore.OriginalStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import dev.bobbin.core.error.BobbinException;
@@ -18,9 +16,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.io.ParallelLoader;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -38,18 +34,9 @@ import org.apache.iceberg.jdbc.UncheckedSQLException;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A metastore whose client writes the metadata files, and then swaps a pointer to them. */
 public final class PointerMetastore implements Metastore {
-    private static final Logger LOG = LoggerFactory.getLogger(PointerMetastore.class);
-
-    /** Names the copy of a database that created a table or view. The original can have others below that copy's location. */
-    private static final String COPY_PROPERTY = "bobbin.created-in-copy";
-
-    /** The length of a UUID's last group. */
-    private static final int WRITER_TAG_LENGTH = 12;
 
     private static final int MAX_DIRECTORY_NAME_LENGTH = 100;
     private static final CharMatcher UNSAFE_CHARACTERS =
@@ -156,43 +143,6 @@ public final class PointerMetastore implements Metastore {
         return store.findPointer(name).filter(pointer -> pointer.kind() == kind).map(Pointer::metadataLocation);
     }
 
-    @Override
-    public boolean sharesFilesWithOriginal(Collection<String> directories, Map<String, String> properties) {
-        return store.findOriginal(directories)
-                .filter(original -> (original.copyId() != null
-                                && !original.copyId().equals(properties.get(COPY_PROPERTY)))
-                        || !directories.stream()
-                                .allMatch(directory -> warehouse.isOwnDirectory(directory, original.location())))
-                .isPresent();
-    }
-
-    /** Returns the properties that mark a new table or view of a copy. Without them its files stay, so a failure is harmless. */
-    private Optional<Map<String, String>> findCopyProperties() {
-        try {
-            return store.findOriginal(List.of())
-                    .map(OriginalStore::copyId)
-                    .map(copyId -> Map.of(COPY_PROPERTY, copyId));
-        } catch (BobbinException e) {
-            LOG.warn("Cannot tell whether the catalog's database is a copy: {}", e.getMessage());
-            return Optional.empty();
-        }
-    }
-
-    @Override
-    public boolean isOwnVersion(String metadataLocation) {
-        return warehouse.holdsAllTables() && metadataLocation.endsWith(getWriterTag() + ".metadata.json");
-    }
-
-    /** A directory has one log, so its hash identifies the catalog. A clone of a database would have the original's tag, so it has none. */
-    private String getWriterTag() {
-        return warehouse.holdsAllTables()
-                ? Hashing.farmHashFingerprint64()
-                        .hashString(warehouse.getRoot(), StandardCharsets.UTF_8)
-                        .toString()
-                        .substring(0, WRITER_TAG_LENGTH)
-                : "";
-    }
-
     /** The key makes the directory unique, so a dropped or renamed table never shares it with a later one. */
     @Override
     public String chooseLocation(String key, QualifiedName name, Schema schema) {
@@ -252,6 +202,8 @@ public final class PointerMetastore implements Metastore {
                                         move.newName(),
                                         move.base().kind(),
                                         move.base().metadataLocation()));
+            case Update.RegisterTable(QualifiedName name, String location) ->
+                new SwapPointer(null, new Pointer(name, Kind.TABLE, location));
             case Update.PutView put -> writeView(key, put, newFiles);
         };
         return createSwap(() -> store.apply(key, outcome, mutation));
@@ -302,14 +254,7 @@ public final class PointerMetastore implements Metastore {
     private SwapPointer writeTable(Update.PutTable put, FileIO newFiles) {
         Pointer base = put.base() == null ? null : toPointer(put.name(), put.base());
         String location = IcebergLocations.getMetadataDirectory(put.updated()) + "/" + createFileName(base);
-        TableMetadata table = base != null
-                ? put.updated()
-                : findCopyProperties()
-                        .map(properties -> TableMetadata.buildFrom(put.updated())
-                                .setProperties(properties)
-                                .build())
-                        .orElse(put.updated());
-        TableMetadataParser.write(table, newFiles.newOutputFile(location));
+        TableMetadataParser.write(put.updated(), newFiles.newOutputFile(location));
         return new SwapPointer(base, new Pointer(put.name(), Kind.TABLE, location));
     }
 
@@ -320,28 +265,17 @@ public final class PointerMetastore implements Metastore {
                         put.base(),
                         () -> chooseLocation(key, put.name(), put.view().schema()));
         String location = view.location() + "/metadata/" + createFileName(base);
-        ViewMetadata marked = base != null
-                ? view
-                : findCopyProperties()
-                        .map(properties -> ViewMetadata.buildFrom(view)
-                                .setProperties(properties)
-                                .build())
-                        .orElse(view);
-        ViewMetadataParser.write(marked, newFiles.newOutputFile(location));
+        ViewMetadataParser.write(view, newFiles.newOutputFile(location));
         return new SwapPointer(base, new Pointer(put.name(), Kind.VIEW, location));
     }
 
-    /** Follows the convention of other engines, in which a name has the number of the version and a UUID. That ends with the writer's tag. */
+    /** Follows the convention of other engines, in which a name has the number of the version and a UUID.  */
     private String createFileName(@Nullable Pointer base) {
         Integer baseVersion =
                 base == null ? null : Ints.tryParse(base.metadataLocation().replaceFirst(".*/(\\d+)-[^/]*", "$1"));
-        String uuid = UUID.randomUUID().toString();
-        String tag = getWriterTag();
+
         return String.format(
-                Locale.ROOT,
-                "%05d-%s.metadata.json",
-                baseVersion == null ? 0 : baseVersion + 1,
-                uuid.substring(0, uuid.length() - tag.length()) + tag);
+                Locale.ROOT, "%05d-%s.metadata.json", baseVersion == null ? 0 : baseVersion + 1, UUID.randomUUID());
     }
 
     private static Pointer toPointer(QualifiedName name, TableMetadata table) {

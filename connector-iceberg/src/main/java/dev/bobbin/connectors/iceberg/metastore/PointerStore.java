@@ -1,9 +1,9 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -32,6 +32,15 @@ public interface PointerStore {
     /** Requires that {@code removed} is current, and that the name of {@code added} is then free in an existing schema. Either may be null. */
     record SwapPointer(@Nullable Pointer removed, @Nullable Pointer added) implements Mutation {}
 
+    /** One change. Its components are stored in a catalog's log. */
+    record Entry(String key, ChangeOutcome outcome, Mutation mutation) {
+        public Entry {
+            requireNonNull(key, "key is null");
+            requireNonNull(outcome, "outcome is null");
+            requireNonNull(mutation, "mutation is null");
+        }
+    }
+
     /**
      * The state of a store at one moment.
      *
@@ -39,25 +48,10 @@ public interface PointerStore {
      */
     record Checkpoint(List<Pointer> pointers, Consumer<Path> writer) {}
 
-    /**
-     * @param location the original's configured location; empty if it had none
-     * @param copyId identifies the copy; null if its database may be the original's
-     */
-    record OriginalStore(String location, @Nullable String copyId) {}
-
     Checkpoint createCheckpoint();
 
     default boolean supportsViews() {
         return true;
-    }
-
-    /**
-     * Returns the store of which this one may be a copy.
-     *
-     * @param directories those of a table or view that the store may no longer list
-     */
-    default Optional<OriginalStore> findOriginal(Collection<String> directories) {
-        return Optional.empty();
     }
 
     List<String> listSchemas();

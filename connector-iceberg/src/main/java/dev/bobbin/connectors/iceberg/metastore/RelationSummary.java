@@ -27,6 +27,11 @@ public record RelationSummary(
         boolean mayImportFiles,
         @Nullable String viewKey) {
     /** Imported files lack field IDs, so an import sets a name mapping. A clone of another table disables {@code gc.enabled}. */
+    public static boolean mayImportFiles(TableMetadata table) {
+        return table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
+                || !IcebergLocations.allowsDeletion(table);
+    }
+
     static RelationSummary ofTable(QualifiedName name, TableMetadata table) {
         Set<String> directories = new HashSet<>(IcebergLocations.getFileDirectories(table));
         table.previousFiles().forEach(entry -> directories.add(IcebergLocations.getParent(entry.file())));
@@ -38,8 +43,7 @@ public record RelationSummary(
                 table.uuid(),
                 table.metadataFileLocation(),
                 directories,
-                table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
-                        || !IcebergLocations.allowsDeletion(table),
+                mayImportFiles(table),
                 null);
     }
 

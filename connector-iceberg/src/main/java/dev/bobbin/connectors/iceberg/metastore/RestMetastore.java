@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTransaction;
@@ -48,11 +50,19 @@ public final class RestMetastore implements Metastore {
     private final SessionCatalog.SessionContext context = SessionCatalog.SessionContext.createEmpty();
     private final RESTSessionCatalog client;
     private final RestLoader loader;
+
     private final Duration requestTimeout;
     private volatile Duration idempotencyKeyLifetime = Duration.ZERO;
 
-    /** @param properties with the Iceberg library's property names */
-    public RestMetastore(String name, Map<String, String> properties, FileIO files) {
+    private final BiConsumer<String, Pointer> dropListener;
+
+    /**
+     * @param properties with the Iceberg library's property names
+     * @param dropListener receives the key of a drop and the last version of its table or view, just before the request
+     */
+    public RestMetastore(
+            String name, Map<String, String> properties, FileIO files, BiConsumer<String, Pointer> dropListener) {
+        this.dropListener = dropListener;
         requestTimeout =
                 Duration.ofMillis(Long.parseLong(properties.getOrDefault("rest.client.socket-timeout-ms", "30000")));
         client = connectClient(name, properties, files);
@@ -316,6 +326,10 @@ public final class RestMetastore implements Metastore {
         }
     }
 
+    void reportDrop(String key, Pointer lastVersion) {
+        dropListener.accept(key, lastVersion);
+    }
+
     /** It never requests a purge, with which the server would also delete imported files and those of other tables. */
     void drop(Kind kind, QualifiedName name) {
         if (!(kind == Kind.TABLE
@@ -328,6 +342,8 @@ public final class RestMetastore implements Metastore {
     private Runnable prepareRequest(String key, Update update) {
         return switch (update) {
             case Update.None _ -> () -> {};
+            case Update.RegisterTable(QualifiedName name, String location) ->
+                () -> client.registerTable(context, toIdentifier(name), location);
             case Update.CreateSchema(String schema) ->
                 () -> client.createNamespace(context, Namespace.of(schema), ImmutableMap.of(KEY_PROPERTY, key));
             case Update.DropSchema(String schema) -> () -> client.dropNamespace(context, Namespace.of(schema));

@@ -1,9 +1,11 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.spi.write.CommitFence;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
@@ -31,7 +33,7 @@ record RestMove(
     Swap.Status apply(CommitFence fence, @Nullable String requiredMetadataLocation) {
         QualifiedName temporary = new QualifiedName(name.schema(), TemporaryName.createName(key, name, uuid));
         // An attempt that was paused at its fence stops here, and never renames a later table of the same name.
-        if (!isExpected(name, requiredMetadataLocation)) {
+        if (findExpected(name, requiredMetadataLocation).isEmpty()) {
             return Swap.Status.NOT_FOUND;
         }
         try {
@@ -65,18 +67,23 @@ record RestMove(
         return !names.isEmpty();
     }
 
-    private boolean isExpected(QualifiedName candidate, @Nullable String metadataLocation) {
+    private Optional<RelationSummary> findExpected(QualifiedName candidate, @Nullable String metadataLocation) {
         return metastore
                 .loadRelation(kind, candidate)
                 .filter(relation -> Objects.equals(relation.uuid(), uuid)
-                        && (metadataLocation == null || metadataLocation.equals(relation.metadataLocation())))
-                .isPresent();
+                        && (metadataLocation == null || metadataLocation.equals(relation.metadataLocation())));
     }
 
     private Swap.Status completeMove(QualifiedName temporary, @Nullable String requiredMetadataLocation) {
-        if (!isExpected(temporary, requiredMetadataLocation)) {
+        RelationSummary relation =
+                findExpected(temporary, requiredMetadataLocation).orElse(null);
+        if (relation == null) {
             metastore.rename(kind, temporary, name);
             return Swap.Status.NOT_FOUND;
+        }
+        // No commit reaches the temporary name. A conditional drop only removes a repeated creation.
+        if (newName == null && requiredMetadataLocation == null && relation.metadataLocation() != null) {
+            metastore.reportDrop(key, new Pointer(name, kind, relation.metadataLocation()));
         }
         try {
             if (newName == null) {

@@ -44,5 +44,8 @@ public sealed interface Update {
             Pointer base, @Nullable String uuid, @Nullable QualifiedName newName, boolean requiresBase)
             implements Update {}
 
+    /** Gives a free name to an existing version of a table. */
+    record RegisterTable(QualifiedName name, String metadataLocation) implements Update {}
+
     record PutView(QualifiedName name, @Nullable ViewMetadata base, ViewDefinition view) implements Update {}
 }

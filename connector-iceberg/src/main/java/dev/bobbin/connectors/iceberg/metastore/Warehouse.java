@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Warehouse(String keyName, @Nullable String root, boolean holdsAllTables) {
     /** The shortest path of a metadata file below a warehouse is {@code TABLE/metadata/FILE}. */
-    static final int MIN_PATH_DEPTH = 3;
+    private static final int MIN_PATH_DEPTH = 3;
 
     /** The file in a backup that has the root of the catalog that it was taken from. */
     private static final String ORIGIN_FILE = "original-location.txt";
@@ -37,14 +37,6 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
         if (root != null && !holdsAllTables) {
             Files.writeString(directory.resolve(ORIGIN_FILE), root);
         }
-    }
-
-    /** Returns the locations of the {@link OriginMarkers} of all catalogs that use this root. */
-    public List<String> listOriginMarkers(FileStorage storage) {
-        return root == null || holdsAllTables
-                ? List.of()
-                : List.copyOf(storage.listAllFiles(root + "/" + OriginMarkers.DIRECTORY_NAME)
-                        .keySet());
     }
 
     String getRoot() {
@@ -76,22 +68,6 @@ public record Warehouse(String keyName, @Nullable String root, boolean holdsAllT
                     "is outside %s=%s, which holds a moved or copied warehouse. A warehouse works only at its original path"
                             .formatted(keyName, root));
         }
-    }
-
-    /** Returns whether {@code directory} is below this copy's root but not the original's, and the original's root is not below this one. */
-    boolean isOwnDirectory(String directory, String originalRoot) {
-        return root != null
-                && contains(directory)
-                && (originalRoot.isEmpty()
-                        || !(contains(originalRoot + "/" + ORIGIN_FILE) || isBelowRoot(directory, originalRoot)));
-    }
-
-    /** @param otherRoot need not exist on this machine */
-    private boolean isBelowRoot(String directory, String otherRoot) {
-        return LocalStorage.findPath(otherRoot)
-                        .filter(path -> !Files.exists(path))
-                        .isEmpty()
-                && new Warehouse(keyName, otherRoot, holdsAllTables).contains(directory);
     }
 
     private boolean contains(String location) {

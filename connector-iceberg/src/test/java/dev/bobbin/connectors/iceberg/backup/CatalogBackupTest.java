@@ -129,12 +129,13 @@ class CatalogBackupTest {
     }
 
     @Test
-    void aRestoreDeletesFilesOnlyInTheOriginalsDatabase() throws Exception {
+    void aRestoreDeletesFilesOnlyAfterAClaim() throws Exception {
         assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no database");
         copyWhile();
         String copyUri = "jdbc:sqlite:" + target.resolveSibling("copy.db");
         restoreRows(copyUri, target);
-        Lakehouse copy = Lakehouse.connect(Map.of("type", type, "location", warehouse.toString(), "uri", copyUri));
+        Lakehouse copy = Lakehouse.connectCluster(
+                "c1-2", Map.of("type", type, "location", warehouse.toString(), "uri", copyUri));
 
         copy.execute(copy.prepareDrop("t"));
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
@@ -174,30 +175,6 @@ class CatalogBackupTest {
         assertThat(copyWhile().relationCount()).isZero();
     }
 
-    @Test
-    void aRestoreKeepsTheOriginMarkers() throws Exception {
-        assumeTrue(type.equals("iceberg-jdbc"));
-        String dumpUri = upgradeAfterDump();
-        var _ = copyWhile();
-        var _ = restoreBackup();
-
-        assertDropKeepsFiles(dumpUri);
-    }
-
-    @Test
-    void aRestoreDoesNotDeclareTheOtherCatalogsOfADumpOriginals() throws Exception {
-        assumeTrue(type.equals("iceberg-jdbc"));
-        String dumpUri = upgradeAfterDump();
-        var _ = copyWhile();
-        Path script = target.resolve("catalog-rows.sql");
-        Files.writeString(
-                script,
-                Files.readString(script).replace("'lake'", "'other'").replaceAll("INSERT INTO iceberg_tables .*", ""));
-        restoreRows(dumpUri, target);
-
-        assertDropKeepsFiles(dumpUri);
-    }
-
     /** The steps are those of docs/operations.md. */
     @Test
     void aRestoreIntoASharedLocationKeepsTheOtherCatalog() throws Exception {
@@ -219,26 +196,6 @@ class CatalogBackupTest {
 
         assertThat(Lakehouse.connect(properties).readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(1, 2));
         assertThat(other.readRows("t")).isEqualTo(createRows(7));
-    }
-
-    /** Returns the URI of a copy of the database as release 0.2.0 leaves it. */
-    private String upgradeAfterDump() throws IOException, SQLException {
-        try (Connection connection = DriverManager.getConnection(properties.get("uri"));
-                Statement statement = connection.createStatement()) {
-            statement.executeUpdate("DROP TABLE bobbin_origins");
-        }
-        Path dump = Files.copy(warehouse.resolve("catalog.db"), warehouse.resolveSibling("dump.db"));
-        Lakehouse.connect(properties).createSchema("upgraded");
-        return "jdbc:sqlite:" + dump;
-    }
-
-    private void assertDropKeepsFiles(String uri) throws IOException {
-        Path location = Files.createDirectory(warehouse.resolveSibling("staging"));
-        Lakehouse copy = Lakehouse.connect(Map.of("type", type, "uri", uri, "location", location.toString()));
-
-        copy.execute(copy.prepareDrop("t"));
-
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
     /** Runs one of {@code jobs} between each read of the catalog and the copy of its files. */

@@ -7,7 +7,6 @@ import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.write.SaveMode;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.apache.iceberg.TableProperties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a catalog's log or database is restored, so a table's directory has later versions than the catalog. */
 class RestoredPointersTest {
@@ -25,15 +26,15 @@ class RestoredPointersTest {
     @TempDir
     private Path root;
 
-    @Test
-    void dropAfterTheRestoreOfALogDeletesAllVersions() throws IOException {
-        assertThat(listFilesAfterRestoreAndDrop("iceberg", 2)).isEmpty();
-    }
+    @ParameterizedTest
+    @ValueSource(strings = {"iceberg", "iceberg-jdbc"})
+    void dropAndPurgeAfterARestoreDeleteAllVersions(String type) throws IOException {
+        Lakehouse restored = restoreAndDrop(type, 2);
+        assertThat(restored.listGarbage()).singleElement().asString().contains("call purge_garbage");
 
-    @Test
-    @ExpectedFailure("drop-after-restore-keeps-files")
-    void dropAfterTheRestoreOfADatabaseDeletesAllVersions() throws IOException {
-        assertThat(listFilesAfterRestoreAndDrop("iceberg-jdbc", 2)).isEmpty();
+        restored.purgeGarbage("t");
+
+        assertThat(Lakehouse.listFiles(root.resolve("warehouse/s"), "")).isEmpty();
     }
 
     /** The restored database substitutes for a clone on another machine, whose original has made the later commits. */
@@ -41,12 +42,14 @@ class RestoredPointersTest {
     void dropInACloneKeepsATableWhoseMetadataLogHasLostTheClonesVersion() throws IOException {
         int commitCount = TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT + 1;
 
-        assertThat(listFilesAfterRestoreAndDrop("iceberg-jdbc", commitCount))
+        var _ = restoreAndDrop("iceberg-jdbc", commitCount);
+
+        assertThat(Lakehouse.listFiles(root.resolve("warehouse/s"), ""))
                 .filteredOn(file -> file.toString().endsWith(".parquet"))
                 .hasSize(commitCount + 1);
     }
 
-    private List<Path> listFilesAfterRestoreAndDrop(String type, int laterCommitCount) throws IOException {
+    private Lakehouse restoreAndDrop(String type, int laterCommitCount) throws IOException {
         Path warehouse = Files.createDirectory(root.resolve("warehouse"));
         Path database = Files.createDirectory(root.resolve("database"));
         Path pointerDirectory = type.equals("iceberg") ? warehouse.resolve("catalog-log") : database;
@@ -68,6 +71,6 @@ class RestoredPointersTest {
 
         Lakehouse restored = Lakehouse.connect(properties);
         restored.execute(restored.prepareDrop("t"));
-        return Lakehouse.listFiles(warehouse.resolve("s"), "");
+        return restored;
     }
 }

@@ -2,7 +2,6 @@ package dev.bobbin.connectors.iceberg.catalog;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
-import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.formats.parquet.FooterCache;
@@ -11,7 +10,6 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableVersion;
-import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
@@ -54,14 +52,8 @@ abstract class SharedTableFixture {
         writer = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, true);
         writer.initialize("lake", Map.of("uri", uri, "warehouse", root.toString()));
         table = writer.createTable(TableIdentifier.of("s", "t"), SCHEMA);
-        catalog = CatalogLoader.load(Configuration.of(Map.of(
-                        "catalog.lake.type",
-                        "iceberg-jdbc",
-                        "catalog.lake.uri",
-                        uri,
-                        "catalog.lake.location",
-                        root.toString())))
-                .getCatalog("lake");
+        catalog = Lakehouse.connect(Map.of("type", "iceberg-jdbc", "uri", uri, "location", root.toString()))
+                .catalog();
     }
 
     @AfterEach

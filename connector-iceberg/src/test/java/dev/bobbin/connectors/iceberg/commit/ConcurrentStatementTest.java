@@ -89,6 +89,7 @@ class ConcurrentStatementTest extends CatalogFixture {
 
         first.commit(drop, pauseOnce(() -> second.execute(second.prepareInsert("t", createRows(4, 6)))));
         first.catalog().cleanUp(drop.handle(), List.of(), true);
+        first.collectGarbage();
 
         assertThat(second.catalog().listSchemas()).isEmpty();
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();

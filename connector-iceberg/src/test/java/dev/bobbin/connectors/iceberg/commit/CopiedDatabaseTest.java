@@ -4,23 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.write.SaveMode;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.Schema;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
-import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,7 +34,7 @@ class CopiedDatabaseTest extends CatalogFixture {
         Lakehouse copy = connectToCopy(location);
 
         copy.execute(copy.prepareDelete("t", Expression.TRUE));
-        assertExpiryReportsACopy(copy);
+        assertExpiryReportsAMissingClaim(copy);
         copy.execute(copy.prepareDrop("t"));
         copy.execute(Write.of(copy.catalog().beginDropView(Lakehouse.createKey(), "s", "v")));
 
@@ -49,13 +45,47 @@ class CopiedDatabaseTest extends CatalogFixture {
     @Test
     void aCopyDeletesTheFilesInItsOwnLocation() throws IOException {
         Lakehouse copy = connectToCopy("other");
-        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 2)));
+        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.REPLACE, createRows(0, 1)));
+        copy.execute(Write.of(copy.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "u", Long.MAX_VALUE, 1)));
+        assertThat(Lakehouse.listFiles(root.resolve("other"), ".parquet")).hasSize(1);
 
         copy.execute(copy.prepareDrop("u"));
         copy.execute(copy.prepareDrop("t"));
+        replaceAndDropView(copy);
 
-        assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
+        assertThat(Lakehouse.listFiles(root.resolve("other/s"), "")).isEmpty();
         assertRows("t", 0, 4);
+    }
+
+    /** The original's table moves to a catalog that no cluster has, so that only the record's origin protects its files. */
+    @Test
+    void theOwnerNeitherCollectsNorUndoesTheDropOfACopy() throws IOException {
+        Lakehouse copy = connectToCopy("warehouse");
+        copy.execute(copy.prepareDrop("t"));
+        useCatalogAsOtherEngine(other -> other.dropTable(TableIdentifier.of("s", "t"), false));
+
+        first.collectGarbage();
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+        assertThat(first.listGarbage()).singleElement().asString().contains("a cluster without a claim");
+        assertRejected(
+                () -> first.catalog().beginUndropTable(Lakehouse.createKey(), "s", "t"),
+                StandardErrorCode.TABLE_NOT_FOUND);
+    }
+
+    @Test
+    void aPurgeOfTheGarbageOfACopyKeepsTheOriginalsTable() throws IOException {
+        Lakehouse copy = connectToCopy("warehouse");
+        first.execute(first.prepareInsert("t", createRows(4, 5)));
+        copy.execute(copy.prepareDelete("t", Expression.TRUE));
+        assertExpiryReportsAMissingClaim(copy);
+        copy.execute(copy.prepareDrop("t"));
+
+        assertThat(first.purgeGarbage("t")).isNotEmpty();
+
+        assertRows("t", 0, 5);
+        assertThat(first.listGarbage()).isEmpty();
     }
 
     @Test
@@ -66,17 +96,12 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
-    void aCopyKeepsTheOriginalsTableInItsOwnLocation() throws Exception {
-        assertDropKeepsFiles(connectToCopyAboveTheTables());
-    }
-
-    @Test
     void aCopyKeepsTheOriginalsFilesInItsOwnLocationAfterAReplacement() throws Exception {
         first.execute(prepareView("v", "TABLE t", SaveMode.FAIL));
-        Lakehouse copy = connectToCopyAboveTheTables();
+        Lakehouse copy = connectToCopy("warehouse");
 
         copy.execute(copy.prepareCreate("t", DEFINITION, SaveMode.REPLACE, createRows(0, 1)));
-        assertExpiryReportsACopy(copy);
+        assertExpiryReportsAMissingClaim(copy);
         copy.execute(copy.prepareDrop("t"));
         replaceAndDropView(copy);
 
@@ -97,7 +122,7 @@ class CopiedDatabaseTest extends CatalogFixture {
         }
 
         copy.execute(copy.prepareDelete("t", Expression.TRUE));
-        assertExpiryReportsACopy(copy);
+        assertExpiryReportsAMissingClaim(copy);
         assertDropKeepsFiles(copy);
     }
 
@@ -113,25 +138,10 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
-    void aDumpErasesTheTablesAndViewsThatItHasCreated() throws Exception {
-        var _ = upgradeAfterDump();
-        Lakehouse copy = connect(root.resolve("copy.db"), "other");
-        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 2)));
-        copy.execute(copy.prepareCreate("u", DEFINITION, SaveMode.REPLACE, createRows(0, 1)));
-
-        copy.execute(Write.of(copy.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "u", Long.MAX_VALUE, 1)));
-        assertThat(Lakehouse.listFiles(root.resolve("other"), ".parquet")).hasSize(1);
-
-        copy.execute(copy.prepareDrop("u"));
-        replaceAndDropView(copy);
-        assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
-    }
-
-    @Test
     void aCopyWithoutALocationKeepsTheOriginalsFiles() throws IOException {
         Path database = Files.copy(root.resolve("catalog.db"), root.resolve("copy.db"));
 
-        assertDropKeepsFiles(Lakehouse.connect(Map.of("type", type, "uri", "jdbc:sqlite:" + database)));
+        assertDropKeepsFiles(Lakehouse.connectCluster("c1-2", Map.of("type", type, "uri", "jdbc:sqlite:" + database)));
     }
 
     @Test
@@ -143,41 +153,7 @@ class CopiedDatabaseTest extends CatalogFixture {
 
         copy.execute(copy.prepareDrop("u"));
 
-        assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
-    }
-
-    @Test
-    void aCopyWithoutTheOriginalsRowDeletesFiles() throws Exception {
-        Lakehouse copy = connectToCopy("warehouse");
-        executeUpdate("copy.db", "DELETE FROM bobbin_origins");
-
-        copy.execute(copy.prepareDrop("t"));
-
-        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
-    }
-
-    @Test
-    void theNextCommitReplacesADeletedRow() throws Exception {
-        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
-        first.createSchema("later");
-
-        assertDropKeepsFiles(connectToCopy("other"));
-    }
-
-    /** The statement is that of docs/catalogs.md. */
-    @ParameterizedTest
-    @ValueSource(strings = {"warehouse", "other"})
-    void aDumpBeforeTheFirstCommitOfAMovedDatabaseKeepsItsFiles(String location) throws Exception {
-        Lakehouse moved = connectToCopy(location);
-        executeUpdate(
-                "copy.db",
-                "UPDATE bobbin_origins SET database_id = '', address = '%s', location = '%s' WHERE catalog_name = 'lake'"
-                        .formatted(root.resolve("copy.db"), root.resolve(location)));
-
-        assertDropKeepsFiles(connect(Files.copy(root.resolve("copy.db"), root.resolve("dump.db")), location));
-
-        moved.execute(moved.prepareDrop("t"));
-        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+        assertThat(Lakehouse.listFiles(root.resolve("other/s"), "")).isEmpty();
     }
 
     @Test
@@ -186,136 +162,35 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
-    @ExpectedFailure("copied-database-deletes-original")
     void aCloneWithTheSameLocationKeepsTheOriginalsFiles() throws IOException {
         assertDropKeepsFiles(connectToClone("warehouse"));
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"warehouse", "other"})
-    void aDumpOfTheSecondReleaseKeepsTheFilesOfAnUpgradedOriginal(String location) throws Exception {
-        Lakehouse original = upgradeAfterDump();
-
-        assertDropKeepsFiles(connect(root.resolve("copy.db"), location));
-
-        original.execute(original.prepareDrop("t"));
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
-    }
-
     @Test
-    void aDumpOfTheSecondReleaseKeepsTheFilesWithoutASharedLedgerRow() throws Exception {
-        var _ = upgradeAfterDump();
-        executeUpdate("copy.db", "DELETE FROM bobbin_commits");
-
-        assertDropKeepsFiles(connect(root.resolve("copy.db"), "other"));
-    }
-
-    @Test
-    void aDumpOfTheSecondReleaseKeepsTheTableOfAnotherEngine() throws Exception {
-        first.execute(first.prepareDrop("t"));
-        useCatalogAsOtherEngine(other -> other.buildTable(
-                        TableIdentifier.of("s", "t"),
-                        new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())))
-                .withLocation(warehouse.resolve("spark/s.db/t").toString())
-                .create());
-        executeUpdate("catalog.db", "DELETE FROM bobbin_commits");
-        Lakehouse original = upgradeAfterDump();
-        Lakehouse copy = connect(root.resolve("copy.db"), "other");
-
-        copy.execute(copy.prepareDrop("t"));
-
-        assertThat(Lakehouse.listFiles(warehouse, ".metadata.json")).hasSize(1);
-        original.execute(original.prepareDrop("t"));
-        assertThat(Lakehouse.listFiles(warehouse, ".metadata.json")).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"warehouse", "warehouse/staging"})
-    void anUnrelatedCatalogWithTheSameNameDeletesItsFilesAfterAnUpgrade(String location) throws Exception {
-        var _ = upgradeAfterDump();
-        Lakehouse unrelated = connect(root.resolve("unrelated.db"), location);
-        unrelated.createSchema("s");
-        unrelated.execute(unrelated.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
-        executeUpdate("unrelated.db", "DROP TABLE bobbin_origins");
-
-        unrelated.execute(unrelated.prepareDrop("u"));
-
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
-    }
-
-    @Test
-    void aDumpOfTheSecondReleaseDeletesFilesWithoutTheOriginalsRow() throws Exception {
-        var _ = upgradeAfterDump();
-        Lakehouse copy = connect(root.resolve("copy.db"), "warehouse");
-        copy.createSchema("restored");
-        executeUpdate("copy.db", "DELETE FROM bobbin_origins");
-
-        copy.execute(copy.prepareDrop("t"));
-
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure("copied-database-deletes-original")
-    void aDumpKeepsTheFilesOfAnOriginalThatStillRunsTheSecondRelease() throws Exception {
-        executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
+    void aDumpKeepsTheFilesOfAnOriginalThatStillRunsTheSecondRelease() throws IOException {
+        PathUtils.deleteDirectory(warehouse.resolve(StorageClaims.DIRECTORY_NAME));
 
         assertDropKeepsFiles(connectToCopy("warehouse"));
     }
 
     @Test
-    void aDumpWithTheSameLocationKeepsTheFilesWithoutASharedLedgerRow() throws Exception {
-        var _ = upgradeAfterDump();
-        executeUpdate("copy.db", "DELETE FROM bobbin_commits");
-
-        assertDropKeepsFiles(connect(root.resolve("copy.db"), "warehouse"));
-    }
-
-    @Test
-    @ExpectedFailure("old-dump-misses-origin-marker")
     void aDumpKeepsTheFilesOfAnOriginalWithNoTableInItsLocation() throws Exception {
-        executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
+        PathUtils.deleteDirectory(warehouse.resolve(StorageClaims.DIRECTORY_NAME));
         Lakehouse copy = connectToCopy("other");
         connect(root.resolve("catalog.db"), "empty").createSchema("upgraded");
 
         assertDropKeepsFiles(copy);
     }
 
-    /** This is the previous test with the two databases exchanged. */
     @Test
-    void anOriginalWithNoTableInItsLocationDeletesFilesAfterTheUpgradeOfItsDump() throws Exception {
-        executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
-        connectToCopy("empty").createSchema("upgraded");
-        Lakehouse original = connect(root.resolve("catalog.db"), "other");
+    void theOwnerDeletesFilesAfterAMoveOfItsDatabaseAndLocation() throws IOException {
+        Path database = Files.copy(root.resolve("catalog.db"), root.resolve("moved.db"));
+        Path location = Files.createDirectory(root.resolve("other"));
+        Lakehouse moved = Lakehouse.connect(
+                Map.of("type", type, "uri", "jdbc:sqlite:" + database, "location", location.toString()));
 
-        original.execute(original.prepareDrop("t"));
+        moved.execute(moved.prepareDrop("t"));
 
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
-    }
-
-    @Test
-    void theOriginalWithANewLocationDeletesFilesWithoutItsEarlierRow() throws Exception {
-        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
-        Lakehouse original = connect(root.resolve("catalog.db"), "other");
-
-        original.execute(original.prepareDrop("t"));
-
-        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
-    }
-
-    @Test
-    void theOriginalWithANewLocationReportsKeptFilesUntilItsRowIsDeleted() throws Exception {
-        Lakehouse original = connect(root.resolve("catalog.db"), "other");
-        original.execute(original.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
-        assertThat(Lakehouse.listFiles(root.resolve("other"), ".parquet")).hasSize(1);
-        original.execute(original.prepareDrop("u"));
-        assertThat(Lakehouse.listFiles(root.resolve("other"), "")).isEmpty();
-
-        original.execute(original.prepareDelete("t", Expression.TRUE));
-        assertExpiryReportsACopy(original);
-
-        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
-        original.execute(original.prepareDrop("t"));
         assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
     }
 
@@ -328,27 +203,11 @@ class CopiedDatabaseTest extends CatalogFixture {
         lake.execute(Write.of(lake.catalog().beginDropView(Lakehouse.createKey(), "s", "v")));
     }
 
-    /** The original gets another location, and the copy the one that holds the tables. */
-    private Lakehouse connectToCopyAboveTheTables() throws IOException, SQLException {
-        executeUpdate("catalog.db", "DELETE FROM bobbin_origins");
-        connect(root.resolve("catalog.db"), "empty").createSchema("recorded");
-        return connectToCopy("warehouse");
-    }
-
-    private static void assertExpiryReportsACopy(Lakehouse copy) {
+    private static void assertExpiryReportsAMissingClaim(Lakehouse copy) {
         Write expiry =
                 Write.of(copy.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1));
-        assertThat(copy.commit(expiry, Lakehouse.LEADER)).asString().contains("database is a copy");
+        assertThat(copy.commit(expiry, Lakehouse.LEADER)).asString().contains("has not claimed");
         copy.execute(expiry);
-    }
-
-    /** Copies the database as release 0.2.0 leaves it to {@code copy.db}, and returns the original after its next commit. */
-    private Lakehouse upgradeAfterDump() throws IOException, SQLException {
-        executeUpdate("catalog.db", "DROP TABLE bobbin_origins");
-        Files.copy(root.resolve("catalog.db"), root.resolve("copy.db"));
-        Lakehouse original = Lakehouse.connect(properties);
-        original.createSchema("upgraded");
-        return original;
     }
 
     private void assertDropKeepsFiles(Lakehouse copy) throws IOException {
@@ -360,13 +219,6 @@ class CopiedDatabaseTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, "")).containsAll(files);
     }
 
-    private void executeUpdate(String fileName, String sql) throws SQLException {
-        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + root.resolve(fileName));
-                Statement statement = connection.createStatement()) {
-            statement.executeUpdate(sql);
-        }
-    }
-
     /** A clone on another machine has the original's bytes and path, so the original's file substitutes for it. */
     private Lakehouse connectToClone(String location) throws IOException {
         return connect(root.resolve("catalog.db"), location);
@@ -376,13 +228,21 @@ class CopiedDatabaseTest extends CatalogFixture {
         return connect(Files.copy(root.resolve("catalog.db"), root.resolve("copy.db")), location);
     }
 
+    /** Starts a cluster with the original's name and a log of its own. The first one with the location {@code other} claims it. */
     private Lakehouse connect(Path database, String location) throws IOException {
-        return Lakehouse.connect(Map.of(
-                "type",
-                type,
-                "uri",
-                "jdbc:sqlite:" + database,
-                "location",
-                Files.createDirectories(root.resolve(location)).toString()));
+        String cluster = "c1-" + Lakehouse.createKey();
+        Path directory = root.resolve(location);
+        if (location.equals("other") && Files.notExists(directory)) {
+            Lakehouse.claimDirectory(cluster, directory);
+        }
+        return Lakehouse.connectCluster(
+                cluster,
+                Map.of(
+                        "type",
+                        type,
+                        "uri",
+                        "jdbc:sqlite:" + database,
+                        "location",
+                        Files.createDirectories(directory).toString()));
     }
 }

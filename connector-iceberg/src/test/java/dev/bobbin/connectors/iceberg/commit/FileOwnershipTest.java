@@ -14,15 +14,14 @@ import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
-import dev.bobbin.connectors.iceberg.change.CommitMarkers;
-import dev.bobbin.connectors.iceberg.deletion.DeletionGuard;
-import dev.bobbin.connectors.iceberg.deletion.PeerCatalogs;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
+import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
+import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
-import dev.bobbin.connectors.iceberg.metastore.NamedTable;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
-import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
@@ -53,9 +52,10 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFiles;
@@ -75,7 +75,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A statement deletes all files that are its table's alone, and no others. */
+/** The collector deletes all files that are one table's alone, and no others. */
 @ParameterizedClass
 @ValueSource(strings = {"iceberg", "iceberg-jdbc", "iceberg-rest"})
 class FileOwnershipTest extends CatalogFixture {
@@ -95,7 +95,8 @@ class FileOwnershipTest extends CatalogFixture {
         assertRows(dropsOriginal ? "copy" : "t", dropsOriginal ? 4 : 0, dropsOriginal ? 8 : 4);
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
         first.execute(first.prepareDrop(dropsOriginal ? "copy" : "t"));
-        assertThat(Lakehouse.listFiles(warehouse, "")).allMatch(file -> CommitMarkers.isMarker(file.toString()));
+        assertThat(Lakehouse.listFiles(warehouse, ""))
+                .allMatch(file -> IcebergLocations.isCommitMarker(file.toString()));
     }
 
     @Test
@@ -112,13 +113,13 @@ class FileOwnershipTest extends CatalogFixture {
 
     @Test
     void repeatedCleanUpKeepsADroppedTableThatWasRegisteredAgain() {
-        assumeTrue(server == null, "The drop of a REST table deletes its files at once");
+
         String location = getMetadata("t").metadataFileLocation();
         Write drop = first.prepareDrop("t");
         first.commit(drop, LEADER);
         useCatalogAsOtherEngine(other -> other.registerTable(COPY, location));
-
         second.catalog().cleanUp(drop.handle(), List.of(), true);
+        second.collectGarbage();
 
         assertRows("copy", 0, 4);
     }
@@ -138,18 +139,17 @@ class FileOwnershipTest extends CatalogFixture {
 
     @Test
     void dropKeepsTheFilesOfAnImporterThatExpiresSnapshotsAfterTheListing() {
-        assumeTrue(server == null, "The drop of a REST table deletes its files at once");
+
         createImporter();
         String location = getMetadata("t").metadataFileLocation();
         first.commit(first.prepareDrop("t"), LEADER);
-        Metastore current = openJdbcMetastore();
-        PeerCatalogs maintenanceAfterListing = () -> {
+
+        Runnable maintenanceAfterListing = () -> {
             second.execute(second.prepareInsert("copy", createRows(4, 5)));
             second.execute(prepareFullExpiry("copy"));
-            return List.of();
         };
 
-        new DeletionGuard(current, new LocalStorage(), maintenanceAfterListing).purgeTable(location, null);
+        connectWith(new LocalStorage(), maintenanceAfterListing).collectGarbage();
 
         assertRows("copy", 0, 5);
         assertThat(Path.of(location)).doesNotExist();
@@ -169,16 +169,16 @@ class FileOwnershipTest extends CatalogFixture {
         // The library does not retry this status.
         server.interceptReads(path -> path.endsWith("/tables/copy") ? HttpStatus.INSUFFICIENT_STORAGE_507 : 0);
         first.commit(drop, LEADER);
+        first.collectGarbage();
         server.interceptReads(_ -> 0);
-
-        first.catalog().cleanUp(drop.handle(), List.of(), true);
+        first.collectGarbage();
 
         assertRows("copy", 0, 4);
     }
 
     @Test
     void orphanRemovalKeepsAnUnlistedTableThatExpiresSnapshotsAfterTheListing() throws IOException {
-        assumeTrue(type.equals("iceberg-jdbc"), "The guard is the same for all types");
+        assumeTrue(type.equals("iceberg-jdbc"), "The collector is the same for all types");
         TableMetadata table = getMetadata("t");
         Path data = Files.createFile(Path.of(table.location(), "data", "unlisted.parquet"));
         try (JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, true)) {
@@ -195,16 +195,15 @@ class FileOwnershipTest extends CatalogFixture {
                             .withRecordCount(1)
                             .build())
                     .commit();
-            PeerCatalogs maintenanceAfterListing = () -> {
+            Runnable maintenanceAfterListing = () -> {
                 unlisted.newAppend().commit();
                 unlisted.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
-                return List.of();
             };
 
-            assertThat(new DeletionGuard(openJdbcMetastore(), new LocalStorage(), maintenanceAfterListing)
-                            .deleteOrphanFiles(
-                                    new NamedTable(new QualifiedName("s", "t"), table), Set.of(data.toString())))
-                    .hasSize(1);
+            Files.setLastModifiedTime(data, FileTime.fromMillis(0));
+            Lakehouse lake = connectWith(new LocalStorage(), maintenanceAfterListing);
+            lake.execute(Write.of(lake.catalog().beginRemoveOrphanFiles(createKey(), "s", "t", Duration.ZERO)));
+            assertThat(lake.listGarbage()).singleElement().asString().contains("may use them");
         }
         assertThat(data).exists();
     }
@@ -212,21 +211,16 @@ class FileOwnershipTest extends CatalogFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void dropGoesWithoutAListingOnlyIfItIsDenied(boolean isDenied) throws IOException {
-        assumeTrue(type.equals("iceberg-jdbc"), "The guard is the same for all types");
-        String location = getMetadata("t").metadataFileLocation();
+        assumeTrue(type.equals("iceberg-jdbc"), "The collector is the same for all types");
         first.commit(first.prepareDrop("t"), LEADER);
-        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
-            if (method.getName().equals("listAllFiles")) {
-                throw FileStorage.createError(
-                        "list", "directory", isDenied ? new AccessDeniedException("directory") : new EOFException());
-            }
-            return method.invoke(new LocalStorage(), arguments);
-        });
 
-        Throwable failure = catchThrowable(
-                () -> new DeletionGuard(openJdbcMetastore(), storage, List::of).purgeTable(location, null));
+        connectWithFailures(
+                        "listAllFiles.*/(data|metadata)]",
+                        "list",
+                        isDenied ? new AccessDeniedException("directory") : new EOFException())
+                .collectGarbage();
 
-        assertThat(failure == null).isEqualTo(isDenied);
+        assertThat(first.listGarbage()).hasSize(isDenied ? 0 : 1);
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(isDenied ? 0 : 4);
     }
 
@@ -256,35 +250,36 @@ class FileOwnershipTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
-    @Test
-    void deniedDeletionsFailADropOnlyBeforeItsCommit() throws IOException {
-        Lakehouse denied = connectWithFailingDeletions(new AccessDeniedException("file"));
-        assertThatThrownBy(() -> denied.prepareDrop("t")).hasMessageContaining("Failed to remove");
-        assertRows("t", 0, 4);
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void garbageStaysPendingWhileItsDeletionFails(boolean isDrop) throws IOException {
+        first.execute(first.prepareDelete("t", Expression.TRUE));
+        Lakehouse denied =
+                connectWithFailures("(delete|cleanDirectory).*", "remove", new AccessDeniedException("file"));
 
-        Write drop = first.prepareDrop("t");
-        assertThat(denied.commit(drop, LEADER)).isInstanceOf(CommitResult.Committed.class);
-        assertThat(second.catalog().listTables("s")).isEmpty();
-        assertThatThrownBy(() -> denied.catalog().cleanUp(drop.handle(), List.of(), true))
-                .hasMessageContaining("Failed to remove");
+        denied.execute(isDrop ? denied.prepareDrop("t") : prepareFullExpiry("t"));
 
-        second.catalog().cleanUp(drop.handle(), List.of(), true);
+        assertThat(denied.listGarbage()).singleElement().asString().contains("Failed to remove");
+        assertThatThrownBy(() -> denied.purgeGarbage("t")).hasMessageContaining("Failed to remove");
+        second.collectGarbage();
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
-    @Test
-    void failedDeletionsLeaveACommittedExpiryToTheCleanUp() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theCleanUpRecordsGarbageThatTheCommitCouldNot(boolean isDrop) throws IOException {
         first.execute(first.prepareDelete("t", Expression.TRUE));
-        Write expiry = prepareFullExpiry("t");
+        Write write = isDrop ? first.prepareDrop("t") : prepareFullExpiry("t");
 
-        CommitResult result =
-                connectWithFailingDeletions(new IOException("Internal error")).commit(expiry, LEADER);
+        CommitResult result = connectWithFailures("createFile.*garbage]", "create", new IOException("Internal error"))
+                .commit(write, LEADER);
 
         assertThat(((CommitResult.Committed) result).warnings())
                 .singleElement()
                 .asString()
                 .contains("Internal error");
-        second.catalog().cleanUp(expiry.handle(), List.of(), true);
+        second.catalog().cleanUp(write.handle(), List.of(), true);
+        second.collectGarbage();
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
@@ -297,10 +292,11 @@ class FileOwnershipTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
-    private Lakehouse connectWithFailingDeletions(IOException cause) {
+    /** @param callPattern matches the name of a storage method, followed by the list of its arguments */
+    private Lakehouse connectWithFailures(String callPattern, String action, IOException cause) {
         FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
-            if (method.getName().matches("delete.*|cleanDirectory")) {
-                throw FileStorage.createError("remove", "file", cause);
+            if ((method.getName() + Arrays.toString(arguments)).matches(callPattern)) {
+                throw FileStorage.createError(action, "file", cause);
             }
             try {
                 return method.invoke(new LocalStorage(), arguments);
@@ -308,14 +304,27 @@ class FileOwnershipTest extends CatalogFixture {
                 throw e.getCause();
             }
         });
+        return connectWith(storage, () -> {});
+    }
+
+    /** @param afterListing runs when the collector has listed the catalog */
+    private Lakehouse connectWith(FileStorage storage, Runnable afterListing) {
+        GarbageStore store = new GarbageStore(
+                storage,
+                new Warehouse("location", warehouse.toString(), false),
+                type.equals("iceberg") ? "catalog-log" : "lake",
+                Duration.ZERO);
         return new Lakehouse(new WritableIcebergCatalog(
                 new CatalogCalls("lake", List.of(), new OutageRetry(Duration.ZERO)),
                 this::openMetastore,
-                storage,
+                new GarbageRecorder(storage, store, new StorageClaims(storage, () -> Optional.of(Lakehouse.OWNER))),
                 new FooterCache(),
                 new WarehouseIdentity("lake", "warehouse-id", null, warehouse, null, false),
                 MountChecks.NONE,
-                List::of));
+                () -> {
+                    afterListing.run();
+                    return List.of();
+                }));
     }
 
     private Metastore openMetastore() {
@@ -329,18 +338,16 @@ class FileOwnershipTest extends CatalogFixture {
             case "iceberg-jdbc" -> openJdbcMetastore();
             default ->
                 new RestMetastore(
-                        "lake", Map.of("uri", server.getUri().toString(), "token", RestCatalogServer.TOKEN), files);
+                        "lake",
+                        Map.of("uri", server.getUri().toString(), "token", RestCatalogServer.TOKEN),
+                        files,
+                        (_, _) -> {});
         };
     }
 
     private Metastore openJdbcMetastore() {
         return new PointerMetastore(
-                new JdbcPointerStore(
-                        "lake",
-                        "jdbc:sqlite:" + root.resolve("catalog.db"),
-                        Map.of(),
-                        warehouse.toString(),
-                        new LocalStorage()),
+                new JdbcPointerStore("lake", "jdbc:sqlite:" + root.resolve("catalog.db"), Map.of()),
                 new StorageFileIo(new LocalStorage()),
                 new Warehouse("location", warehouse.toString(), false));
     }
@@ -392,7 +399,7 @@ class FileOwnershipTest extends CatalogFixture {
                 "{\"format-version\":99,\"table-uuid\":\"" + UUID.randomUUID() + "\"}");
         Path data = Files.createFile(directory.resolve("data/a.parquet"));
 
-        assertThat(removeOldOrphans("t")).singleElement().asString().contains(metadata.toString());
+        assertThatThrownBy(() -> removeOldOrphans("t")).hasMessageContaining(metadata.toString());
 
         assertThat(List.of(metadata, data)).allMatch(Files::exists);
     }
@@ -407,8 +414,12 @@ class FileOwnershipTest extends CatalogFixture {
         setDataPath(Files.createDirectory(root.resolve("later")));
         first.execute(first.prepareDelete(
                 "t", TestPredicates.compare(Operators.LESS_THAN, 0, SimpleType.BIGINT, Value.of(6))));
+        first.execute(prepareFullExpiry("t"));
+        assertThat(first.listGarbage()).singleElement().asString().contains("has not claimed " + earlier);
+        assertThat(Lakehouse.listFiles(root, ".parquet")).hasSize(7);
 
-        assertThat(expireSnapshots("t")).isEmpty();
+        Lakehouse.claimDirectory(Lakehouse.OWNER, earlier);
+        assertThat(first.purgeGarbage("t")).isEmpty();
         assertThat(Lakehouse.listFiles(root, ".parquet")).hasSize(1);
         first.execute(first.prepareDrop("t"));
         assertThat(Lakehouse.listFiles(root, ".parquet")).isEmpty();
@@ -423,12 +434,10 @@ class FileOwnershipTest extends CatalogFixture {
             Path file = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
             Files.delete(file);
             Path child = Files.createFile(Files.createDirectory(file).resolve("child"));
-            assertThat(((CommitResult.Committed) first.commit(expiry, LEADER)).warnings())
-                    .singleElement()
-                    .asString()
-                    .contains("Failed to remove");
-            Files.delete(child);
+            first.execute(expiry);
+            assertThat(first.listGarbage()).singleElement().asString().contains("Failed to remove");
             first.execute(first.prepareRename("t", "u"));
+            Files.delete(child);
             Files.delete(file);
             Files.createFile(file);
         } else {
@@ -468,7 +477,7 @@ class FileOwnershipTest extends CatalogFixture {
         first.execute(first.prepareDrop("t"));
 
         assertThat(Lakehouse.listFiles(warehouse.resolve("s"), ""))
-                .allMatch(file -> CommitMarkers.isMarker(file.toString()));
+                .allMatch(file -> IcebergLocations.isCommitMarker(file.toString()));
     }
 
     @Test
@@ -481,7 +490,7 @@ class FileOwnershipTest extends CatalogFixture {
         first.execute(first.prepareDrop("t"));
 
         assertThat(Lakehouse.listFiles(target, ""))
-                .filteredOn(file -> !CommitMarkers.isMarker(file.toString()))
+                .filteredOn(file -> !IcebergLocations.isCommitMarker(file.toString()))
                 .containsExactly(unrelated);
     }
 
@@ -498,7 +507,8 @@ class FileOwnershipTest extends CatalogFixture {
 
         first.execute(drop);
 
-        assertThat(Lakehouse.listFiles(warehouse, "")).allMatch(file -> CommitMarkers.isMarker(file.toString()));
+        assertThat(Lakehouse.listFiles(warehouse, ""))
+                .allMatch(file -> IcebergLocations.isCommitMarker(file.toString()));
     }
 
     @ParameterizedTest
@@ -579,9 +589,15 @@ class FileOwnershipTest extends CatalogFixture {
                 .commit());
     }
 
-    /** Returns the warnings, as does {@link #removeOldOrphans}. */
+    /** Returns the warnings of {@code write} and of a purge after it. */
+    private List<String> commitAndPurge(Write write, String table) {
+        List<String> warnings = new ArrayList<>(((CommitResult.Committed) first.commit(write, LEADER)).warnings());
+        warnings.addAll(first.purgeGarbage(table));
+        return warnings;
+    }
+
     private List<String> expireSnapshots(String table) {
-        return ((CommitResult.Committed) first.commit(prepareFullExpiry(table), LEADER)).warnings();
+        return commitAndPurge(prepareFullExpiry(table), table);
     }
 
     private List<String> removeOldOrphans(String table) throws IOException {
@@ -589,6 +605,6 @@ class FileOwnershipTest extends CatalogFixture {
             Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(200))));
         }
         Write removal = Write.of(first.catalog().beginRemoveOrphanFiles(createKey(), "s", table, Duration.ofDays(7)));
-        return ((CommitResult.Committed) first.commit(removal, LEADER)).warnings();
+        return commitAndPurge(removal, table);
     }
 }

@@ -3,15 +3,12 @@ package dev.bobbin.connectors.iceberg.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
-import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.expression.Expression;
-import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.write.CommitResult;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,19 +25,16 @@ class HungPeerCatalogTest extends CatalogFixture {
     void anExpiryDoesNotWaitForAnUnrelatedCatalog() throws IOException {
         try (ExecutorService client = Executors.newSingleThreadExecutor();
                 ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Map<String, String> keys = new HashMap<>(Map.of(
-                    "catalog.peer.type",
-                    "iceberg-rest",
-                    "catalog.peer.uri",
-                    "http://127.0.0.1:" + peer.getLocalPort()));
-            properties.forEach((key, value) -> keys.put("catalog.lake." + key, value));
-            Lakehouse lake =
-                    new Lakehouse(CatalogLoader.load(Configuration.of(keys)).getWritableCatalog("lake"));
+            Map<String, String> peerProperties =
+                    Map.of("type", "iceberg-rest", "uri", "http://127.0.0.1:" + peer.getLocalPort());
+            Lakehouse lake = new Lakehouse(
+                    Lakehouse.loadCatalogs(Lakehouse.OWNER, Map.of("lake", properties, "peer", peerProperties))
+                            .getWritableCatalog("lake"));
             lake.execute(lake.prepareDelete("t", Expression.TRUE));
 
             Future<CommitResult> expiry = client.submit(() -> lake.commit(prepareFullExpiry("t"), Lakehouse.LEADER));
             // One request to the peer takes 30 s to time out.
-            assertThat(expiry).succeedsWithin(Duration.ofSeconds(5)).asString().contains("Catalog peer failed");
+            assertThat(expiry).succeedsWithin(Duration.ofSeconds(5)).isEqualTo(new CommitResult.Committed(0));
         }
     }
 }

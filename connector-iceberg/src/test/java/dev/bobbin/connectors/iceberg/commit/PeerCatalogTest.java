@@ -2,23 +2,22 @@ package dev.bobbin.connectors.iceberg.commit;
 
 import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
-import dev.bobbin.core.config.Configuration;
+import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.plan.expression.Expression;
-import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitResult;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -74,61 +73,22 @@ class PeerCatalogTest extends CatalogFixture {
         assertThat(peer.readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(0, 4));
     }
 
-    @Test
-    void filesStayWhileThePeerIsUnavailable() throws IOException {
-        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/peer.db"));
-
-        assertThat(expireAllRows()).singleElement().asString().contains("Catalog peer failed");
-        Write drop = original.prepareDrop("t");
-        assertThat(original.commit(drop, LEADER)).isInstanceOf(CommitResult.Committed.class);
-        assertThatThrownBy(() -> original.catalog().cleanUp(drop.handle(), List.of(), true))
-                .hasMessageContaining("Catalog peer failed");
-
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
-    }
-
-    @Test
-    void anExpiryAfterThePeersOutageDeletesTheKeptFiles() throws IOException {
-        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/peer.db"));
-        var _ = expireAllRows();
-        connectCatalogs("jdbc:sqlite:" + root.resolve("empty.db"));
-        peer.createSchema("s");
-        original.execute(prepareFullExpiry("t"));
-
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
-    }
-
     @ParameterizedTest
-    @ValueSource(strings = {"clean-up", "later expiry", "drop"})
-    void aLaterStepDeletesTheFilesThatAnExpiryHasKept(String step) throws IOException {
-        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/peer.db"));
+    @ValueSource(booleans = {true, false})
+    void garbageWaitsForTheEndOfAPeersOutage(boolean isDrop) throws IOException {
+        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/empty.db"));
         original.execute(original.prepareDelete("t", Expression.TRUE));
-        Write expiry = prepareFullExpiry("t");
-        original.commit(expiry, LEADER);
-        assertThat(expireAllRows())
-                .as("the warnings of a repetition")
-                .singleElement()
-                .asString()
-                .contains("Catalog peer failed");
-        original.execute(original.prepareInsert("t", createRows(4, 5)));
-        assertThat(expireAllRows()).hasSize(1);
+        Write write = isDrop ? original.prepareDrop("t") : prepareFullExpiry("t");
+
+        assertThat(original.commit(write, LEADER)).isEqualTo(new CommitResult.Committed(0));
+        original.catalog().cleanUp(write.handle(), List.of(), true);
+        original.collectGarbage();
+        assertThat(original.listGarbage()).singleElement().asString().contains("Catalog peer failed");
+        assertThatThrownBy(() -> original.purgeGarbage("t")).hasMessageContaining("Catalog peer failed");
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+
         connectCatalogs("jdbc:sqlite:" + root.resolve("empty.db"));
-        peer.createSchema("s");
-
-        switch (step) {
-            case "clean-up" -> original.catalog().cleanUp(expiry.handle(), List.of(), true);
-            case "drop" -> original.execute(original.prepareDrop("t"));
-            default -> {
-                for (int id = 5; id < 7; id++) {
-                    original.execute(original.prepareInsert("t", createRows(id, id + 1)));
-                    assertThat(expireAllRows()).isEmpty();
-                }
-                assertThat(getMetadata("t").properties().keySet())
-                        .filteredOn(name -> name.startsWith("bobbin.expiry."))
-                        .hasSize(1);
-            }
-        }
-
+        original.collectGarbage();
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
@@ -171,7 +131,7 @@ class PeerCatalogTest extends CatalogFixture {
             assertThat(peer.catalog().listTables("s")).containsExactly("t");
             restPeer.interceptReads(path -> path.endsWith("/tables/t") ? HttpStatus.FORBIDDEN_403 : 0);
 
-            assertThat(expireAllRows()).singleElement().asString().contains("s.t may use them");
+            assertThatThrownBy(this::expireAllRows).hasMessageContaining("s.t may use them");
 
             restPeer.interceptReads(_ -> 0);
             assertThat(peer.readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(0, 4));
@@ -179,34 +139,48 @@ class PeerCatalogTest extends CatalogFixture {
     }
 
     @Test
-    @ExpectedFailure("registration-in-invisible-catalog")
     void dropKeepsARegistrationInACatalogThatTheClusterLacks() throws IOException {
+        PathUtils.deleteDirectory(warehouse.resolve(StorageClaims.DIRECTORY_NAME));
+
         first.execute(first.prepareDrop("t"));
 
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
-    }
-
-    /** {@link #filesStayWhileThePeerIsUnavailable} pins the present behavior. The unavailable peer has no tables. */
-    @Test
-    @ExpectedFailure("unrelated-catalog-outage-keeps-erased-rows")
-    void expiryDeletesItsFilesWhileAnUnrelatedPeerIsUnavailable() throws IOException {
-        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/empty.db"));
-
-        var _ = expireAllRows();
-
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+        assertThat(peer.readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(0, 4));
     }
 
     @Test
-    @ExpectedFailure("unrelated-catalog-outage-keeps-erased-rows")
-    void dropDeletesItsFilesWhileAnUnrelatedPeerIsUnavailable() throws IOException {
-        connectCatalogs("jdbc:sqlite:" + root.resolve("missing/empty.db"));
-        Write drop = original.prepareDrop("t");
-        var _ = original.commit(drop, LEADER);
+    void anotherDeploymentDropsItsRegistrationWithoutTheOwnersFiles() throws IOException {
+        Path location = Files.createDirectory(root.resolve("other"));
+        Lakehouse.claimDirectory("other-1", location);
+        Lakehouse other = Lakehouse.connectCluster(
+                "other-1",
+                Map.of(
+                        "type",
+                        "iceberg-jdbc",
+                        "uri",
+                        "jdbc:sqlite:" + root.resolve("peer.db"),
+                        "jdbc.catalog-name",
+                        "peer",
+                        "location",
+                        location.toString()));
 
-        assertThatCode(() -> original.catalog().cleanUp(drop.handle(), List.of(), true))
-                .doesNotThrowAnyException();
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+        other.execute(other.prepareDrop("t"));
+        assertRejected(() -> other.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        first.collectGarbage();
+
+        assertRows("t", 0, 4);
+    }
+
+    @Test
+    void theOwnerKeepsATableThatAnUnknownCatalogWritesDuringTheRetention() {
+        first.commit(first.prepareDrop("t"), LEADER);
+        peer.execute(peer.prepareInsert("t", createRows(4, 5)));
+        peer.execute(peer.prepareInsert("t", createRows(5, 6)));
+
+        first.collectGarbage();
+
+        assertThatThrownBy(() -> first.purgeGarbage("t")).hasMessageContaining("after the drop");
+        assertThat(peer.readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(0, 6));
     }
 
     private JdbcCatalog openPeerAsOtherEngine() {
@@ -216,18 +190,16 @@ class PeerCatalogTest extends CatalogFixture {
     /** Returns the warnings. */
     private List<String> expireAllRows() {
         original.execute(original.prepareDelete("t", Expression.TRUE));
-        return ((CommitResult.Committed) original.commit(prepareFullExpiry("t"), LEADER)).warnings();
+        original.commit(prepareFullExpiry("t"), LEADER);
+        return original.purgeGarbage("t");
     }
 
     private void connectCatalogs(String peerUri) {
-        connectCatalogs(Map.of("type", "iceberg-jdbc", "uri", peerUri));
+        connectCatalogs(Map.of("type", "iceberg-jdbc", "uri", peerUri, "location", warehouse.toString()));
     }
 
     private void connectCatalogs(Map<String, String> peerProperties) {
-        Map<String, String> keys = new HashMap<>();
-        peerProperties.forEach((key, value) -> keys.put("catalog.peer." + key, value));
-        properties.forEach((key, value) -> keys.put("catalog.lake." + key, value));
-        Catalogs catalogs = CatalogLoader.load(Configuration.of(keys));
+        Catalogs catalogs = Lakehouse.loadCatalogs(Lakehouse.OWNER, Map.of("lake", properties, "peer", peerProperties));
         original = new Lakehouse(catalogs.getWritableCatalog("lake"));
         peer = new Lakehouse(catalogs.getWritableCatalog("peer"));
     }

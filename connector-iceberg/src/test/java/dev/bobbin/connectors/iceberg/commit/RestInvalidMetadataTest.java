@@ -43,7 +43,7 @@ class RestInvalidMetadataTest extends CatalogFixture {
         serveMetadata(content, Duration.ZERO);
 
         assertRejected(() -> second.getTable("t"), ConnectorErrorCode.FILE_CORRUPT);
-        second.commit(second.prepareDrop("u"), Lakehouse.LEADER);
+        second.execute(second.prepareDrop("u"));
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
@@ -58,7 +58,8 @@ class RestInvalidMetadataTest extends CatalogFixture {
                         RestCatalogServer.TOKEN,
                         "rest.client.socket-timeout-ms",
                         "3000"),
-                new StorageFileIo(new LocalStorage()));
+                new StorageFileIo(new LocalStorage()),
+                (_, _) -> {});
         QualifiedName name = new QualifiedName("s", "t");
         serveMetadata("{", Duration.ofSeconds(4));
         assertThatThrownBy(() -> metastore.findTable(name)).isInstanceOf(InvalidMetadataException.class);

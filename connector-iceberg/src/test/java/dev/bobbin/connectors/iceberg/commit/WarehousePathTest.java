@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.Table;
@@ -72,8 +73,9 @@ class WarehousePathTest extends CatalogFixture {
     }
 
     @Test
-    void aNewClusterWithoutAnyMountConfirmsNoSchema(@TempDir Path mountPoint) {
+    void aNewClusterWithoutAnyMountConfirmsNoSchema(@TempDir Path mountPoint) throws IOException {
         Lakehouse unmounted = connect(mountPoint, mountPoint.resolve("catalog.db"));
+        PathUtils.deleteDirectory(mountPoint.resolve(StorageClaims.DIRECTORY_NAME));
 
         assertRejected(unmounted.catalog()::listSchemas, ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE);
         assertThatThrownBy(() -> unmounted.createSchema("s")).hasMessageContaining("catalog.lake.warehouse-id");

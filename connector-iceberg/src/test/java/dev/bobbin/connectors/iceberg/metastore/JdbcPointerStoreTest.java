@@ -3,16 +3,12 @@ package dev.bobbin.connectors.iceberg.metastore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.RemoveSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
-import dev.bobbin.filesystem.FileStorage;
-import dev.bobbin.filesystem.LocalStorage;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -20,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,27 +117,6 @@ class JdbcPointerStoreTest {
         assertThat(connectStore().listSchemas()).containsExactly("s");
     }
 
-    @Test
-    void aCommitInTheLocationRecordsTheOriginAfterAnOutage(@TempDir Path warehouse) throws Exception {
-        executeSql("DROP TABLE bobbin_origins");
-        AtomicBoolean isAvailable = new AtomicBoolean();
-        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
-            if (!isAvailable.get()) {
-                throw FileStorage.createError("list", warehouse.toString(), new IOException("Connection reset"));
-            }
-            return method.invoke(new LocalStorage(), arguments);
-        });
-        PointerStore upgraded = new JdbcPointerStore("lake", uri, Map.of(), warehouse.toString(), storage);
-        assertThat(upgraded.apply("outage", OUTCOME, new AddSchema("other"))).isTrue();
-        isAvailable.set(true);
-
-        assertThat(upgraded.apply(
-                        "create", OUTCOME, new SwapPointer(null, createPointer("s", "u", warehouse + "/u/metadata/0"))))
-                .isTrue();
-
-        assertThat(warehouse.resolve(OriginMarkers.DIRECTORY_NAME)).isNotEmptyDirectory();
-    }
-
     private PointerStore connectBeforeMigration() throws SQLException {
         executeSql("ALTER TABLE iceberg_tables DROP COLUMN iceberg_type");
         PointerStore earlier = connectStore();
@@ -153,7 +127,7 @@ class JdbcPointerStoreTest {
     }
 
     private PointerStore connectStore() {
-        return new JdbcPointerStore("lake", uri, Map.of(), null, new LocalStorage());
+        return new JdbcPointerStore("lake", uri, Map.of());
     }
 
     private void executeSql(String sql) throws SQLException {

@@ -2,8 +2,8 @@ package dev.bobbin.connectors.iceberg.metastore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
-import dev.bobbin.connectors.iceberg.metastore.LedgerFormat.Entry;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.SourceLocation;

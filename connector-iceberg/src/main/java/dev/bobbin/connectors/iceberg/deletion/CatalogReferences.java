@@ -1,0 +1,44 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.io.FileIO;
+
+/** One listing of the cluster's catalogs, which a batch of garbage records shares. It reads each table's manifests once. */
+final class CatalogReferences {
+    private final RealLocations realLocations = new RealLocations();
+    private final List<ListedRelation> relations;
+    private final Set<String> candidates;
+    private final Map<String, List<String>> filesByMetadataLocation = new HashMap<>();
+
+    /** @param candidates the files of the batch */
+    CatalogReferences(List<ListedRelation> relations, Stream<String> candidates) {
+        this.relations = relations;
+        this.candidates = candidates.map(realLocations::resolveFile).collect(Collectors.toSet());
+    }
+
+    List<ListedRelation> getRelations() {
+        return relations;
+    }
+
+    RealLocations getRealLocations() {
+        return realLocations;
+    }
+
+    /** Returns the candidates that the table at {@code metadataLocation} refers to. It throws if one of its manifests is missing. */
+    List<String> listUsedFiles(FileIO io, String metadataLocation) {
+        return filesByMetadataLocation.computeIfAbsent(
+                metadataLocation,
+                _ -> TableFiles.list(MetadataFiles.readMetadata(io, metadataLocation), io, false).getLevels().stream()
+                        .flatMap(Collection::stream)
+                        .filter(location -> candidates.contains(realLocations.resolveFile(location)))
+                        .toList());
+    }
+}

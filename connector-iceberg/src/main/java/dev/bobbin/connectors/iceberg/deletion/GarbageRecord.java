@@ -1,0 +1,53 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import dev.bobbin.connectors.iceberg.metastore.PointerStore;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one change has made garbage. It is stored as JSON, and outlives the cluster.
+ *
+ * @param key the change's idempotency key
+ * @param cluster the {@link dev.bobbin.spi.write.ClusterIdentity} of the writer; empty if it had none
+ * @param metadataLocation the last version of a dropped table or view, through which its files are found
+ * @param files those of an expiry or of a removal of orphan files
+ */
+record GarbageRecord(
+        String key,
+        Cause cause,
+        QualifiedName name,
+        String cluster,
+        long epochMillis,
+        RelationLayout layout,
+        @Nullable String metadataLocation,
+        List<String> files) {
+    enum Cause {
+        DROP_TABLE,
+        DROP_VIEW,
+        EXPIRE_SNAPSHOTS,
+        REMOVE_ORPHAN_FILES,
+        /** No garbage. It protects a dropped table's files while the table is registered again. */
+        UNDROP_TABLE
+    }
+
+    GarbageRecord withoutFiles() {
+        return new GarbageRecord(key, cause, name, cluster, epochMillis, layout, metadataLocation, List.of());
+    }
+
+    /** Describes a dropped table or view as its catalog did. */
+    RelationSummary toSummary() {
+        return new RelationSummary(
+                name,
+                cause == Cause.DROP_VIEW ? PointerStore.Kind.VIEW : PointerStore.Kind.TABLE,
+                true,
+                false,
+                layout.uuid(),
+                metadataLocation,
+                Set.copyOf(layout.directories()),
+                layout.mayImportFiles(),
+                null);
+    }
+}

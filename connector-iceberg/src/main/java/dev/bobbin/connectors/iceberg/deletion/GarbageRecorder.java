@@ -1,0 +1,141 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.NamedTable;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore;
+import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.filesystem.FileStorage;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.view.ViewMetadataParser;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records the garbage of committed changes, and deletes nothing. Every call can be repeated, and returns the statement's warnings. */
+public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageClaims claims) {
+    private static final Logger LOG = LoggerFactory.getLogger(GarbageRecorder.class);
+    private static final int MAX_FILES_PER_RECORD = 10_000;
+
+    /** @param dropped has the last version of the table or view or, in a metastore without a ledger, an earlier one */
+    public List<String> recordDrop(String key, Pointer dropped) {
+        FileIO io = new StorageFileIo(storage);
+        String location = dropped.metadataLocation();
+        boolean isTable = dropped.kind() == PointerStore.Kind.TABLE;
+        Optional<RelationLayout> layout = isTable
+                ? MetadataFiles.findMetadata(io, location).map(RelationLayout::ofTable)
+                : MetadataFiles.readIfValid(
+                        () -> RelationLayout.ofView(ViewMetadataParser.read(io, location), location));
+        return layout.map(found -> addRecord(
+                        key, isTable ? Cause.DROP_TABLE : Cause.DROP_VIEW, dropped.name(), found, location, List.of()))
+                .orElse(List.of());
+    }
+
+    /** Records a drop that is about to be requested. A failure must not stop it, and {@link #recordDrop} follows its commit. */
+    public void tryRecordDrop(String key, Pointer lastVersion) {
+        try {
+            var _ = recordDrop(key, lastVersion);
+        } catch (BobbinException e) {
+            LOG.warn("Cannot record the last version of {}: {}", lastVersion.name(), e.getMessage());
+        }
+    }
+
+    /** Records the files of the snapshots that {@code start} has and {@code current} lacks. */
+    public List<String> recordExpiry(String key, TableMetadata start, NamedTable current) {
+        FileIO io = new StorageFileIo(storage);
+        RealLocations realLocations = new RealLocations();
+        Set<String> live = TableFiles.list(current.metadata(), io, false).getNormalizedLocations().stream()
+                .map(realLocations::resolveFile)
+                .collect(Collectors.toSet());
+        TableFiles files = TableFiles.list(start, io, true);
+        Set<String> expired = Stream.of(files.contentFiles(), files.manifests(), files.snapshotFiles())
+                .flatMap(Set::stream)
+                .filter(location -> !live.contains(realLocations.resolveFile(location)))
+                .collect(Collectors.toSet());
+        if (!IcebergLocations.allowsDeletion(current.metadata())) {
+            return describeKeptFiles(expired, "the table's property gc.enabled is false");
+        }
+        Set<String> imported = new ImportedFiles(start, io).selectImported(expired);
+        return Stream.concat(
+                        describeKeptFiles(imported, "the table imported them").stream(),
+                        addRecords(key, Cause.EXPIRE_SNAPSHOTS, current, Sets.difference(expired, imported)).stream())
+                .toList();
+    }
+
+    /** Records those of {@code unreferenced} that are inside the table's location. */
+    public List<String> recordOrphans(String key, NamedTable table, Set<String> unreferenced) {
+        RealLocations realLocations = new RealLocations();
+        return IcebergLocations.allowsDeletion(table.metadata())
+                ? addRecords(
+                        key,
+                        Cause.REMOVE_ORPHAN_FILES,
+                        table,
+                        Sets.filter(
+                                unreferenced,
+                                file -> realLocations.isBelow(
+                                        file, table.metadata().location())))
+                : List.of();
+    }
+
+    private List<String> addRecords(String key, Cause cause, NamedTable table, Set<String> files) {
+        RelationLayout layout = RelationLayout.ofTable(table.metadata());
+        Set<String> warnings = new LinkedHashSet<>();
+        for (List<String> part : Iterables.partition(new TreeSet<>(files), MAX_FILES_PER_RECORD)) {
+            warnings.addAll(addRecord(key, cause, table.name(), layout, null, part));
+        }
+        return List.copyOf(warnings);
+    }
+
+    private List<String> addRecord(
+            String key,
+            Cause cause,
+            QualifiedName name,
+            RelationLayout layout,
+            @Nullable String metadataLocation,
+            List<String> files) {
+        String root = store.getWarehouse().root();
+        if (root == null) {
+            return List.of("The files of %s in %s stay, because garbage is recorded only if %s is set"
+                    .formatted(name, layout.location(), store.getWarehouse().keyName()));
+        }
+        var _ = store.addRecord(new GarbageRecord(
+                key,
+                cause,
+                name,
+                claims.cluster().findName().orElse(""),
+                System.currentTimeMillis(),
+                layout,
+                metadataLocation,
+                files));
+        return Stream.concat(Stream.of(root), layout.listClaimedDirectories(files.stream()).stream())
+                .flatMap(directory -> claims.findMissingClaim(directory).stream())
+                .findFirst()
+                .map(reason -> "The files are recorded as garbage, but stay because " + reason)
+                .stream()
+                .toList();
+    }
+
+    static List<String> describeKeptFiles(Collection<String> locations, String reason) {
+        return locations.isEmpty()
+                ? List.of()
+                : List.of("Kept %d of the files, such as %s, because %s"
+                        .formatted(locations.size(), Collections.min(locations), reason));
+    }
+}

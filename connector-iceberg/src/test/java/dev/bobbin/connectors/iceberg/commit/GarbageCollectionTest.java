@@ -1,0 +1,230 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
+import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.GarbageCollector.PendingGarbage;
+import dev.bobbin.spi.write.SaveMode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Statements only record garbage. The collector deletes it after its retention, and until then a drop can be undone. */
+@ParameterizedClass
+@ValueSource(strings = {"iceberg", "iceberg-jdbc", "iceberg-rest"})
+class GarbageCollectionTest extends CatalogFixture {
+    /** A node with the default retention. For the fixture's nodes, every retention has ended. */
+    private Lakehouse lake;
+
+    GarbageCollectionTest(String type) {
+        super(type);
+    }
+
+    @BeforeEach
+    void connectWithRetention() {
+        properties.put("garbage-retention", "7d");
+        lake = Lakehouse.connect(properties);
+    }
+
+    @Test
+    void noStatementDeletesAFileBeforeItsRetentionEnds() throws IOException {
+        lake.execute(lake.prepareCreate("t", DEFINITION, SaveMode.REPLACE, createRows(4, 6)));
+        Path orphan = Files.createFile(Path.of(getMetadata("t").location(), "data", "orphan.parquet"));
+        Files.setLastModifiedTime(orphan, FileTime.fromMillis(0));
+        List<Path> files = Lakehouse.listFiles(warehouse.resolve("s"), "");
+        lake.execute(prepareView("v", "TABLE t", SaveMode.FAIL));
+
+        lake.execute(prepareFullExpiry("t"));
+        lake.execute(Write.of(lake.catalog().beginRemoveOrphanFiles(createKey(), "s", "t", Duration.ofDays(1))));
+        lake.execute(Write.of(lake.catalog().beginDropSchema(createKey(), "s", List.of("t", "v"))));
+
+        assertThat(Lakehouse.listFiles(warehouse.resolve("s"), "")).containsAll(files);
+        assertThat(lake.listGarbage())
+                .allMatch(garbage -> garbage.waitReason() == null
+                        && garbage.dueEpochMillis() - garbage.recordedEpochMillis()
+                                == Duration.ofDays(7).toMillis())
+                .extracting(PendingGarbage::cause)
+                .containsExactlyInAnyOrder("expire_snapshots", "remove_orphan_files", "drop_table", "drop_view");
+        second.collectGarbage();
+        assertThat(Lakehouse.listFiles(warehouse.resolve("s"), "")).isEmpty();
+        assertThat(Lakehouse.listFiles(warehouse.resolve(GarbageStore.DIRECTORY_NAME), ""))
+                .isEmpty();
+    }
+
+    @Test
+    void undropRestoresTheLastDropWithACommitThatOverlappedIt() {
+        lake.execute(lake.prepareDrop("t"));
+        long firstDropEpochMillis = System.currentTimeMillis();
+        lake.execute(lake.prepareCreate("t", DEFINITION, SaveMode.FAIL, createRows(4, 6)));
+        assertRejected(() -> lake.execute(prepareUndrop()), StandardErrorCode.TABLE_ALREADY_EXISTS);
+        while (System.currentTimeMillis() <= firstDropEpochMillis) {
+            Thread.onSpinWait();
+        }
+        lake.commit(lake.prepareDrop("t"), pauseOnce(() -> lake.execute(lake.prepareInsert("t", createRows(6, 8)))));
+
+        Write undrop = prepareUndrop();
+        lake.execute(undrop);
+        assertThat(second.commit(undrop, LEADER)).isEqualTo(new CommitResult.Committed(0));
+        lake.execute(lake.prepareRename("t", "later"));
+        lake.execute(prepareUndrop());
+        assertThat(lake.listGarbage()).isEmpty();
+        second.execute(second.prepareInsert("t", createRows(4, 5)));
+
+        assertRows("later", 4, 8);
+        assertRows("t", 0, 5);
+    }
+
+    @Test
+    void undropFailsOnceTheDeletionHasBegun() throws IOException {
+        Path file = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
+        lake.execute(lake.prepareDrop("t"));
+        Write undrop = prepareUndrop();
+        // A directory with a file cannot be deleted, so the collector stops after the other data files.
+        Files.delete(file);
+        Path obstacle = Files.createFile(Files.createDirectory(file).resolve("child"));
+        second.collectGarbage();
+
+        assertRejected(() -> lake.execute(undrop), StandardErrorCode.TABLE_NOT_FOUND);
+        Files.delete(obstacle);
+        second.collectGarbage();
+        assertRejected(this::prepareUndrop, StandardErrorCode.TABLE_NOT_FOUND);
+        assertThat(Lakehouse.listFiles(warehouse.resolve("s"), "")).isEmpty();
+    }
+
+    @Test
+    void theCollectorKeepsTheFilesOfAnUndropInProgress() {
+        lake.execute(lake.prepareDrop("t"));
+
+        assertThat(lake.commit(prepareUndrop(), pauseOnce(second::collectGarbage)))
+                .isEqualTo(new CommitResult.Committed(0));
+        second.collectGarbage();
+
+        assertRows("t", 0, 4);
+        assertThat(lake.listGarbage()).isEmpty();
+    }
+
+    @Test
+    void purgeDeletesOnlyTheGarbageOfItsTableAlsoAfterARename() throws IOException {
+        lake.execute(lake.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 2)));
+        lake.execute(lake.prepareDelete("u", Expression.TRUE));
+        lake.execute(prepareFullExpiry("u"));
+        lake.execute(lake.prepareRename("u", "renamed"));
+        lake.execute(lake.prepareDrop("t"));
+
+        lake.purgeGarbage("renamed");
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+        lake.purgeGarbage("t");
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+        assertThat(lake.listGarbage()).isEmpty();
+    }
+
+    @Test
+    void aClusterWithoutAClaimWarnsAndDeletesNothingUntilItClaims() throws IOException {
+        properties.put("garbage-retention", "0s");
+        Lakehouse emptied = Lakehouse.connectCluster("c1-2", properties);
+        lake.execute(lake.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 2)));
+        lake.execute(lake.prepareDrop("u"));
+
+        assertThat(emptied.commit(emptied.prepareDrop("t"), LEADER))
+                .asString()
+                .contains("has not claimed " + warehouse);
+        assertRejected(() -> emptied.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(6);
+
+        Lakehouse.claimDirectory("c1-2", warehouse);
+        first.collectGarbage();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet"))
+                .as("after a pass of the earlier owner")
+                .hasSize(6);
+        emptied.collectGarbage();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void theNearestClaimDecides() throws IOException {
+        Lakehouse.claimDirectory("other-1", warehouse.resolve("s"));
+
+        first.execute(first.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+        assertThat(first.listGarbage()).singleElement().asString().contains("has not claimed");
+    }
+
+    @Test
+    void aSuccessorReplacesTheIncompleteRecordOfAKilledLeader() throws IOException {
+        Write drop = lake.prepareDrop("t");
+        lake.commit(drop, LEADER);
+        Files.writeString(Path.of(lake.listGarbage().getFirst().recordLocation()), "{\"key\":");
+        second.collectGarbage();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+
+        second.execute(drop);
+
+        assertThat(Lakehouse.listFiles(warehouse.resolve("s"), "")).isEmpty();
+    }
+
+    @Test
+    void buildsThatSwapTablesLeaveOnlyTheLastOne() throws IOException {
+        for (int build = 0; build < 4; build++) {
+            lake.execute(lake.prepareCreate("t__dbt_tmp", DEFINITION, SaveMode.FAIL, createRows(build, build + 2)));
+            lake.execute(lake.prepareRename("t", "t__dbt_backup"));
+            lake.execute(lake.prepareRename("t__dbt_tmp", "t"));
+            lake.execute(lake.prepareDrop("t__dbt_backup"));
+        }
+        second.collectGarbage();
+
+        assertRows("t", 3, 5);
+        Set<String> live = TableFiles.list(getMetadata("t"), new StorageFileIo(new LocalStorage()), false)
+                .getNormalizedLocations();
+        Set<String> others = Lakehouse.listFiles(warehouse.resolve("s"), "").stream()
+                .map(Path::toString)
+                .filter(file -> !live.contains(file))
+                .collect(Collectors.toSet());
+        assertThat(others).allMatch(IcebergLocations::isCommitMarker);
+        assertThat(IcebergLocations.getWriteKeys(others)).isSubsetOf(IcebergLocations.getWriteKeys(live));
+    }
+
+    @Test
+    void aNewTableCanHaveTheLocationOfADroppedOne() throws IOException {
+        Path location = warehouse.resolve("s/fixed");
+        TableDefinition definition =
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of(), null, location.toString());
+        lake.execute(lake.prepareCreate("u", definition, SaveMode.FAIL, createRows(0, 2)));
+        lake.execute(lake.prepareDrop("u"));
+
+        lake.execute(lake.prepareCreate("u", definition, SaveMode.FAIL, createRows(2, 4)));
+        assertRejected(
+                () -> lake.prepareCreate("w", definition, SaveMode.FAIL, List.of()),
+                StandardErrorCode.INVALID_TABLE_PROPERTY);
+        second.collectGarbage();
+
+        assertRows("u", 2, 4);
+        assertThat(Lakehouse.listFiles(location, ".parquet")).hasSize(1);
+    }
+
+    private Write prepareUndrop() {
+        return Write.of(lake.catalog().beginUndropTable(createKey(), "s", "t"));
+    }
+}

@@ -1,0 +1,46 @@
+# Deletion needs an owner
+
+## Problem
+
+Up to 0.3.0, `DROP` and the maintenance statements deleted files at once, so each had to prove that nobody else used them. It listed all
+catalogs, and compared its database's ID, address and location with a stored origin. Three cases have the same bytes as a catalog that must
+delete: a [physical clone, a restore at the same address](bugs/copied-database-deletes-original.md), and a
+[registration that the cluster cannot see](bugs/registration-in-invisible-catalog.md). No better detection can exist, so the default changed:
+nothing is deleted until an operator names the owner, and then only after a retention. The options below were reasoned through, not measured.
+
+## The owner's identity
+
+| Option | Result |
+|---|---|
+| An ID in the configuration, the database or the warehouse | Each copy carries it. |
+| Host names or machine IDs | They change with each replaced container. |
+| A lease that the owner renews | A clone takes it while the original is down. |
+| The cluster's name and log ID (chosen) | It survives failovers and replaced coordinators, and no backup has it. An emptied or recovered cluster must claim again, and its statements warn until then. A clone of the coordinators' disks does carry it. |
+
+The command reads the ID from a coordinator's directory. A SQL procedure would have needed credentials in `up`, and routing to one cluster.
+One owner for each directory was rejected, since `purge_garbage` must work on whichever cluster the gateway picks. Concurrent collectors
+have to be safe anyway, because a deposed leader can still run.
+
+## Where garbage is recorded
+
+A REST catalog has no ledger, so the records are files in the catalog's location for all three types. A clone with the same location then
+writes its records beside the owner's. The collector therefore acts only on a record from a present or earlier owner, or whose key is in its ledger.
+
+- A drop records only the metadata file, so the statement reads no manifest. An expiry records the files themselves, because other engines
+  delete old metadata files within the retention.
+- In a REST catalog, a commit can succeed between the drop's last read and its request. With the version from that read, `undrop_table` would lose
+  the commit. The record is written while the table has its temporary name, where no commit reaches it.
+- An undrop and a collector each write a file before they look for the other's. A comparison of clocks would not cover a purge or a pause.
+
+## Wrong guesses
+
+- Deleting a dropped REST table's commit markers let a paused leader create it again (`neverRepeatsACreateOrADropAfterLaterStatements`).
+  The removal of such a repetition now recognizes the table by the key in its snapshot.
+- `back-up-catalog` used the row of `bobbin_origins` to tell an emptied catalog from a wrong database. It now uses the ledger.
+- `CREATE TABLE` with a `location` required an empty directory, which a drop no longer leaves. It accepts the files of tables dropped there.
+
+## What remains
+
+If an operator claims storage that an unknown catalog also uses, and that catalog does not write to the table, its files go after the
+retention. A dropped table with later versions from before the drop is either restored or registered elsewhere, so it waits for `purge_garbage`.
+That rule replaced the writer's tag in the file names of directory catalogs.
