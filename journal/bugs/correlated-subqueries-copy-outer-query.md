@@ -9,3 +9,4 @@
 - **Cost:** A sub-query's own condition can again fail for a row that its correlation drops, as in 0.2.0.
   `conditionOfASubqueryRunsAfterItsCorrelation` is its expected failure.
 - **Test:** `GuardedExpressionTest.seriesOfFailingSubqueriesIsNotExponential`.
+- **Later:** [Deferred errors](../deferred-errors.md) fixed what this entry leaves open, and its expected failures pass.

@@ -8,3 +8,4 @@
   `equalityInTheDomainOfACorrelationIsNotEvaluatedForDroppedRows`.
 - **Not changed:** The copy of a condition that constant folding makes safe stays in the plan, and lowers its scan's row estimate.
 - **Test:** `GuardedExpressionTest.joinKeyThatCanFailIsAHashKeyInTheDomainOfACorrelation`.
+- **Later:** [Deferred errors](../deferred-errors.md) fixed what this entry leaves open, and its expected failures pass.

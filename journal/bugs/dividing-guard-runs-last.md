@@ -8,3 +8,4 @@
 - **Open:** A guard that reads two tables can still run after the function. `divisionOverTwoTablesGuardsAFunction` and
   `castFromTextOfTwoTablesGuardsAFunction` are expected failures.
 - **Test:** `GuardedExpressionTest.guardWithACastFromTextRunsBeforeALaterFunction`.
+- **Later:** [Deferred errors](../deferred-errors.md) fixed what this entry leaves open, and its expected failures pass.

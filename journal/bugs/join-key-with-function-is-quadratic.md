@@ -9,3 +9,4 @@
 - **Cost:** Another function in a join condition can again fail for a dropped row, as in 0.2.0.
   `functionInAJoinKeyIsNotEvaluatedForARowThatAnotherKeyDrops` is its expected failure.
 - **Test:** `GuardedExpressionTest.equalityOfFunctionsIsAHashKeyBesideAnotherKey`, `failingJoinKeyDoesNotWaitForAManyToManyJoin`.
+- **Later:** [Deferred errors](../deferred-errors.md) fixed what this entry leaves open, and its expected failures pass.

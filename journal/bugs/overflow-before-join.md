@@ -1,4 +1,4 @@
-# An overflow is raised for a row that a join drops (open)
+# An overflow is raised for a row that a join drops
 
 - **Found by:** The manual of 0.2.0, which lists it as a limit.
 - **Symptom:** `WHERE amount * 2 = 2` fails for a row that a join of the same query block drops.
@@ -9,3 +9,4 @@
   quadratic, and TRY would hide a real overflow.
 - **Cost:** None, since nothing changed.
 - **Test:** `GuardedExpressionTest.overflowIsNotRaisedForARowThatAJoinDrops`, an expected failure.
+- **Later:** [Deferred errors](../deferred-errors.md) fixed what this entry leaves open, and its expected failures pass.

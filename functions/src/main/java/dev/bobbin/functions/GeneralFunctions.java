@@ -10,6 +10,7 @@ import dev.bobbin.core.type.Types;
 import dev.bobbin.functions.kernel.Arguments;
 import dev.bobbin.functions.kernel.BoundCall;
 import dev.bobbin.functions.kernel.DoubleKernels;
+import dev.bobbin.functions.kernel.EncodedErrors;
 import dev.bobbin.functions.kernel.Extremes;
 import dev.bobbin.functions.kernel.Kernel;
 import dev.bobbin.functions.kernel.KernelFactory;
@@ -17,6 +18,7 @@ import dev.bobbin.functions.kernel.Output;
 import dev.bobbin.functions.kernel.RowKernel;
 import dev.bobbin.functions.signature.Declarations;
 import dev.bobbin.plan.expression.Operators;
+import java.util.List;
 
 /** The functions that accept values of any type. */
 final class GeneralFunctions {
@@ -43,7 +45,14 @@ final class GeneralFunctions {
                 .mark(NONDETERMINISTIC)
                 .acceptNulls()
                 .addKernel("(T, bigint) -> T", KernelFactory.IDENTITY);
-        functions.define(Operators.ROW_VALUE, "Argument").addKernel("(T) -> T", KernelFactory.IDENTITY);
+        for (String name : List.of(Operators.ROW_VALUE, Operators.SPECULATIVE, Operators.UNCHECKED)) {
+            functions.define(name, "Argument").addKernel("(T) -> T", KernelFactory.IDENTITY);
+        }
+        functions
+                .define(Operators.RAISE, "Raises an encoded error")
+                .acceptNulls()
+                .addKernel(
+                        "(varchar) -> boolean", _ -> (arguments, _, _) -> EncodedErrors.raiseFirstError(arguments[0]));
         functions
                 .define("fail", "Fails the query with a message")
                 .mark(FAILS_EXPLICITLY)

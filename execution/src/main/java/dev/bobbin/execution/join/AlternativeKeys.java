@@ -34,7 +34,8 @@ final class AlternativeKeys {
         return List.of();
     }
 
-    static List<Expression> splitDisjuncts(Expression predicate) {
+    static List<Expression> splitDisjuncts(Expression condition) {
+        Expression predicate = Expressions.unwrapCall(condition, Operators.TRUE_OR_ERROR);
         if (predicate instanceof Call call && call.name().equals(Operators.OR)) {
             return call.arguments().stream()
                     .flatMap(argument -> splitDisjuncts(argument).stream())
@@ -52,7 +53,7 @@ final class AlternativeKeys {
 
     /** A key is computed for every row of its side, also where the filter would guard it, so its errors become nulls. */
     private static Optional<MatchKey> findKey(Expression predicate, int probeColumnCount) {
-        if (!(predicate instanceof Call call)
+        if (!(Expressions.unwrapCall(predicate, Operators.TRUE_OR_ERROR) instanceof Call call)
                 || !call.name().equals(Operators.EQUAL)
                 || !JoinBounds.canEvaluateEarly(call)) {
             return Optional.empty();

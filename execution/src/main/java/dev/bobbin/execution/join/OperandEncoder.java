@@ -43,7 +43,7 @@ final class OperandEncoder {
     static Expression suppressErrors(Expression operand) {
         return operand instanceof Expression.ColumnReference
                 ? operand
-                : new Expression.Call(Operators.TRY, List.of(operand), operand.type());
+                : new Expression.Call(Operators.CATCH, List.of(operand), operand.type());
     }
 
     /** Returns a prefix for each row, valid until the next call. */

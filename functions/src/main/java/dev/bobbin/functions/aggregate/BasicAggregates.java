@@ -36,6 +36,7 @@ public final class BasicAggregates {
                 .addAggregate(
                         "(boolean) -> bigint", (_, _) -> new BoundAggregate(BIGINT, () -> new CountAccumulator(true)));
         declareSums(functions);
+        SumStates.declareFunctions(functions);
         functions
                 .define("min", "Least value")
                 .mark(IGNORES_ORDER)

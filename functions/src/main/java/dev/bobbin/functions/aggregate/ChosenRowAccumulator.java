@@ -4,6 +4,7 @@ import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
+import dev.bobbin.core.vector.ConstantVector;
 import dev.bobbin.core.vector.RowVector;
 import dev.bobbin.core.vector.RowVectorBuilder;
 import dev.bobbin.core.vector.Vector;
@@ -73,6 +74,11 @@ final class ChosenRowAccumulator extends FlatAccumulator {
 
     @Override
     public void add(int[] groupIds, Batch arguments) {
+        if (!hasRowStates
+                && arguments.getColumn(0) instanceof ConstantVector constant
+                && constant.getBase().isNull(0)) {
+            return;
+        }
         addRows(groupIds, new RowVector(arguments.rowCount(), List.of(arguments.columns()), null));
     }
 

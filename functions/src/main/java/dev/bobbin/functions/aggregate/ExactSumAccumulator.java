@@ -36,7 +36,7 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
     private static final int LANE_COUNT = 4;
 
     /** The sum of 2^63 decimals of this precision fits in 128 bits. */
-    private static final int MAX_PRECISION_WITHOUT_WRAPS = 19;
+    static final int MAX_PRECISION_WITHOUT_WRAPS = 19;
 
     private final long[] packedLanes = new long[LANE_COUNT * MAX_PACKED_GROUP_COUNT];
     private final Type resultType;
@@ -68,8 +68,11 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
 
     private static AggregateFunction createWithRowState(Type resultType, boolean averages) {
         return new BoundAggregate(
-                RowType.of(List.of(getWideType(resultType), BIGINT, BIGINT)),
-                () -> new ExactSumAccumulator(resultType, averages, true));
+                getRowStateType(resultType), () -> new ExactSumAccumulator(resultType, averages, true));
+    }
+
+    static Type getRowStateType(Type resultType) {
+        return RowType.of(List.of(getWideType(resultType), BIGINT, BIGINT));
     }
 
     private static Type getWideType(Type resultType) {

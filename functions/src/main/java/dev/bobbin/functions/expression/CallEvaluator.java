@@ -13,6 +13,7 @@ import dev.bobbin.plan.expression.Expression;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +54,22 @@ final class CallEvaluator implements CompiledExpression {
     /** Lets this call, and the calls whose null makes it null, return null for a failing row, so that TRY need not search for it. */
     void convertErrorsToNulls() {
         if (kernel instanceof RowKernel rowKernel) {
-            rowKernel.convertErrorsToNulls();
+            rowKernel.convertErrorsToNulls(_ -> {});
         }
         for (CompiledExpression argument : arguments) {
             if (nullPropagating && argument instanceof CallEvaluator call) {
                 call.convertErrorsToNulls();
             }
+        }
+    }
+
+    /** Like {@link #convertErrorsToNulls}, for the calls that see every row of the input, so that {@code listener} learns which fail. */
+    void reportFailedRows(IntConsumer listener) {
+        if (kernel instanceof RowKernel rowKernel) {
+            rowKernel.convertErrorsToNulls(listener);
+        }
+        if (nullPropagating && arguments.length > 0 && arguments[0] instanceof CallEvaluator call) {
+            call.reportFailedRows(listener);
         }
     }
 

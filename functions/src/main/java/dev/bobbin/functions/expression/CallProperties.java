@@ -37,14 +37,31 @@ public final class CallProperties {
         return containsCall(expression, CallProperties::failsExplicitly);
     }
 
-    /** Returns whether evaluating {@code expression} on more rows than the query asks for risks an error, overflow aside. */
+    /** Returns whether some values make {@code expression} fail, limits on sizes aside. */
+    public static boolean canRejectValues(Expression expression) {
+        return containsUncaughtCall(expression, CallProperties::canRejectArguments);
+    }
+
+    /** Like {@link #canRejectValues}, for {@code call} itself. */
+    public static boolean canRejectArguments(Call call) {
+        return PartialCalls.isPartial(call) || PartialCalls.canOverflow(call);
+    }
+
+    public static boolean catchesErrors(Call call) {
+        return switch (call.name()) {
+            case Operators.TRY, Operators.CATCH, Operators.TRUE_OR_ERROR, Operators.ERROR_OF -> true;
+            default -> false;
+        };
+    }
+
+    /** Like {@link #canRejectValues}, overflow aside. */
     public static boolean rejectsOrdinaryValues(Expression expression) {
         return containsUncaughtCall(expression, PartialCalls::isPartial);
     }
 
     /**
      * Returns whether {@code expression} {@link #rejectsOrdinaryValues rejects ordinary values} by dividing, parsing or subscripting.
-     * Queries commonly guard those, whereas another function is more often a guard or a join key itself.
+     * Queries commonly guard those, so many rows are expected to fail. Another function is more often a guard or a join key itself.
      */
     public static boolean needsGuard(Expression expression) {
         return containsUncaughtCall(expression, PartialCalls::needsGuard);
@@ -52,7 +69,7 @@ public final class CallProperties {
 
     private static boolean containsUncaughtCall(Expression expression, Predicate<Call> predicate) {
         if (expression instanceof Call call) {
-            if (call.name().equals(Operators.TRY)) {
+            if (catchesErrors(call)) {
                 return canFailExplicitly(call);
             }
             if (predicate.test(call) || failsExplicitly(call)) {
@@ -83,8 +100,13 @@ public final class CallProperties {
     public static boolean neverFails(Call call) {
         List<Expression> arguments = call.arguments();
         return switch (call.name()) {
-            case Operators.AND, Operators.OR, Operators.CASE, Operators.COALESCE, Operators.IS_NULL, Operators.FIELD ->
-                true;
+            case Operators.AND,
+                    Operators.OR,
+                    Operators.CASE,
+                    Operators.COALESCE,
+                    Operators.IS_NULL,
+                    Operators.IS_ERROR,
+                    Operators.FIELD -> true;
             case Operators.IN -> hasScalarArguments(call);
             case Operators.LIKE -> arguments.size() == 2 && arguments.getLast() instanceof Literal;
             case Operators.CAST -> isTotalCast(arguments.getFirst().type(), call.type());

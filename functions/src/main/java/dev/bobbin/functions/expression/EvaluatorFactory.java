@@ -19,6 +19,7 @@ import dev.bobbin.functions.cast.Casts;
 import dev.bobbin.functions.cast.FromJsonCast;
 import dev.bobbin.functions.cast.TextCasts;
 import dev.bobbin.functions.kernel.BoundCall;
+import dev.bobbin.functions.kernel.EncodedErrors;
 import dev.bobbin.functions.kernel.Errors;
 import dev.bobbin.functions.kernel.Kernel;
 import dev.bobbin.functions.kernel.KernelFactory;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,7 +146,12 @@ final class EvaluatorFactory {
                 new CoalesceEvaluator(
                         call.type(),
                         arguments.stream().map(this::createForSubsets).toList());
-            case Operators.TRY -> createTry(arguments.getFirst());
+            case Operators.TRY -> createTry(arguments.getFirst(), Errors::isCaughtByTry);
+            case Operators.CATCH -> createTry(arguments.getFirst(), Errors::isUserError);
+            case Operators.TRUE_OR_ERROR -> TrueOrErrorEvaluator.create(arguments.getFirst(), this);
+            case Operators.IS_ERROR ->
+                createCall(new Call(Operators.NOT, List.of(new Call(Operators.IS_NULL, arguments, BOOLEAN)), BOOLEAN));
+            case Operators.ERROR_OF -> createErrorOf(arguments.getFirst(), call.type());
             case Operators.TRY_CAST -> createTryCast(arguments.getFirst(), call.type());
             case Operators.CAST -> createCast(arguments.getFirst(), call.type());
             case Operators.IN -> createIn(call);
@@ -161,7 +168,7 @@ final class EvaluatorFactory {
         };
     }
 
-    private CompiledExpression createTry(Expression argument) {
+    private CompiledExpression createTry(Expression argument, Predicate<BobbinException> isCaught) {
         CompiledExpression evaluator = create(argument);
         if (evaluator instanceof CallEvaluator call) {
             call.convertErrorsToNulls();
@@ -170,7 +177,23 @@ final class EvaluatorFactory {
                 argument.type(),
                 new SubsetEvaluator(Expressions.getReferencedColumns(argument), evaluator),
                 CallProperties.isDeterministic(argument),
-                Errors::isCaughtByTry);
+                isCaught);
+    }
+
+    private CompiledExpression createErrorOf(Expression argument, Type type) {
+        CompiledExpression evaluator = create(argument);
+        CompiledExpression nulls = create(new Literal(type, Value.NULL));
+        SubsetEvaluator check = new SubsetEvaluator(Expressions.getReferencedColumns(argument), input -> {
+            evaluator.evaluate(input);
+            return nulls.evaluate(input);
+        });
+        return new TryEvaluator(
+                type,
+                check,
+                true,
+                Errors::isUserError,
+                (error, results) ->
+                        results.appendAll(Vector.of(type, List.of(Value.of(EncodedErrors.encodeError(error))))));
     }
 
     private CompiledExpression createCast(Expression argument, Type target) {

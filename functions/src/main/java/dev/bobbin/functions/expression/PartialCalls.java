@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
 import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
@@ -19,6 +20,7 @@ import dev.bobbin.plan.expression.Expression.Literal;
 import dev.bobbin.plan.expression.Operators;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /**
  * Decides whether a call can reject ordinary values, which queries guard against with a filter or a join. Every function and
@@ -27,7 +29,7 @@ import java.util.Set;
 final class PartialCalls {
     /** These fail only on an overflow or a size limit. */
     private static final Set<String> TOTAL_FUNCTIONS = splitNames("""
-            $add $subtract $multiply $negate $equal $not_equal $not_distinct $call_site $row_value $pattern_locate
+            $add $subtract $multiply $negate $equal $not_equal $not_distinct $call_site $row_value $speculative $unchecked $pattern_locate
             abs acos asin atan atan2 cbrt ceiling cos cosh degrees exp floor is_finite is_infinite is_nan ln log log10 log2 power
             radians round sign sin sinh sqrt tan tanh truncate bitwise_and bitwise_not bitwise_or bitwise_xor
             concat concat_ws ends_with length lower ltrim replace reverse rtrim starts_with substring trim upper
@@ -60,6 +62,36 @@ final class PartialCalls {
         return isPartial(call) && (Types.isText(source) || source == SimpleType.JSON || hasSmallRange(call.type()));
     }
 
+    /** A decimal result with fewer than 38 digits has the precision that its operands need. */
+    static boolean canOverflow(Call call) {
+        Type type = call.type();
+        boolean isBounded = type instanceof DecimalType decimal
+                ? decimal.precision() == DecimalType.MAX_PRECISION
+                : !Types.isFloatingPoint(type);
+        return switch (call.name()) {
+            case Operators.ADD, Operators.SUBTRACT, Operators.MULTIPLY, "round" -> isBounded;
+            case Operators.NEGATE, "abs" -> isBounded && !(type instanceof DecimalType);
+            case Operators.DIVIDE ->
+                isBounded
+                        && (!Types.isIntegral(type)
+                                || call.arguments().getLast().equals(new Literal(type, Value.of(-1))));
+            case Operators.CAST -> isNarrowingCast(call.arguments().getFirst().type(), type);
+            case "date_add", "from_unixtime" -> true;
+            default -> false;
+        };
+    }
+
+    private static boolean isNarrowingCast(Type source, Type target) {
+        return anyElementMatches(
+                source,
+                target,
+                (from, to) -> Types.isNumeric(from)
+                        && Types.isNumeric(to)
+                        && !Types.isFloatingPoint(to)
+                        && !from.equals(to)
+                        && !Types.isExactWidening(from, to));
+    }
+
     private static boolean hasSmallRange(Type type) {
         return type == SimpleType.TINYINT || type == SimpleType.SMALLINT;
     }
@@ -74,7 +106,8 @@ final class PartialCalls {
             case Operators.DIVIDE, Operators.MODULUS, "mod" ->
                 !Types.isFloatingPoint(call.type())
                         && !(arguments.get(1) instanceof Literal divisor && !isZero(divisor.value()));
-            case Operators.CAST, "date" -> isPartialCast(arguments.getFirst().type(), call.type());
+            case Operators.CAST, "date" ->
+                anyElementMatches(arguments.getFirst().type(), call.type(), PartialCalls::isPartialCast);
 
             // Only the array index 0 is invalid, and a row pattern locates no row there.
             case "element_at" ->
@@ -97,14 +130,21 @@ final class PartialCalls {
         return call.arguments().stream().skip(1).allMatch(Literal.class::isInstance);
     }
 
-    private static boolean isPartialCast(Type source, Type target) {
+    private static boolean anyElementMatches(Type source, Type target, BiPredicate<Type, Type> predicate) {
         if (source instanceof ArrayType from && target instanceof ArrayType to) {
-            return isPartialCast(from.elementType(), to.elementType());
+            return anyElementMatches(from.elementType(), to.elementType(), predicate);
         }
         if (source instanceof RowType from && target instanceof RowType to) {
-            return Streams.zip(from.getFieldTypes().stream(), to.getFieldTypes().stream(), PartialCalls::isPartialCast)
+            return Streams.zip(
+                            from.getFieldTypes().stream(),
+                            to.getFieldTypes().stream(),
+                            (first, second) -> anyElementMatches(first, second, predicate))
                     .anyMatch(Boolean::booleanValue);
         }
+        return predicate.test(source, target);
+    }
+
+    private static boolean isPartialCast(Type source, Type target) {
         return !(TypeCoercion.canCoerce(source, target)
                 || (Types.isText(source) && Types.isText(target))
                 || (Types.isDateTime(source) && Types.isDateTime(target))

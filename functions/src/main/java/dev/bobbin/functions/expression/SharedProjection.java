@@ -88,7 +88,7 @@ final class SharedProjection implements CompiledProjection {
 
     private static boolean isEvaluatedForEveryRow(Call call, int argumentIndex) {
         return switch (call.name()) {
-            case Operators.TRY -> false;
+            case String _ when CallProperties.catchesErrors(call) -> false;
             case Operators.AND, Operators.OR, Operators.CASE, Operators.COALESCE -> argumentIndex == 0;
             default ->
                 argumentIndex == 0

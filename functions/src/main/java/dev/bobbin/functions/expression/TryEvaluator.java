@@ -6,6 +6,7 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.core.vector.VectorBuilder;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,22 @@ final class TryEvaluator implements CompiledExpression {
     private final SubsetEvaluator argument;
     private final boolean deterministic;
     private final Predicate<BobbinException> isCaught;
+    private final BiConsumer<BobbinException, VectorBuilder> errorWriter;
     private final VectorBuilder results;
 
     /** @param deterministic if false, each row is evaluated alone, since a repetition would draw new random values */
     TryEvaluator(Type type, SubsetEvaluator argument, boolean deterministic, Predicate<BobbinException> isCaught) {
+        this(type, argument, deterministic, isCaught, (_, target) -> target.appendNull());
+    }
+
+    /** @param errorWriter appends the result of a failing row */
+    TryEvaluator(
+            Type type,
+            SubsetEvaluator argument,
+            boolean deterministic,
+            Predicate<BobbinException> isCaught,
+            BiConsumer<BobbinException, VectorBuilder> errorWriter) {
+        this.errorWriter = errorWriter;
         this.deterministic = deterministic;
         this.argument = argument;
         this.isCaught = isCaught;
@@ -30,39 +43,38 @@ final class TryEvaluator implements CompiledExpression {
     public Vector evaluate(Batch input) {
         results.reset();
         if (deterministic) {
-            appendRange(input, 0, input.rowCount());
-        } else {
-            for (int row = 0; row < input.rowCount(); row++) {
-                appendRange(input, row, row + 1);
-            }
+            Vector values = evaluateOrAppend(input, 0, input.rowCount());
+            return values == null ? results.build() : values;
         }
+        appendRanges(input, 0, input.rowCount(), 1);
         return results.build();
     }
 
-    private void appendRange(Batch input, int start, int end) {
-        Vector values = tryEvaluate(input, start, end);
-        if (values != null) {
-            results.appendAll(values);
-        } else if (end - start == 1) {
-            results.appendNull();
-        } else {
-            int step = Math.ceilDiv(end - start, RANGES_PER_SPLIT);
-            for (int row = start; row < end; row += step) {
-                appendRange(input, row, Math.min(end, row + step));
+    private void appendRanges(Batch input, int start, int end, int step) {
+        for (int row = start; row < end; row += step) {
+            Vector values = evaluateOrAppend(input, row, Math.min(end, row + step));
+            if (values != null) {
+                results.appendAll(values);
             }
         }
     }
 
-    private @Nullable Vector tryEvaluate(Batch input, int start, int end) {
+    /** Returns the values of a range in which no row fails. Else appends the range's results and returns null. */
+    private @Nullable Vector evaluateOrAppend(Batch input, int start, int end) {
         int[] identity = RowLists.getIdentity(end);
         try {
             return argument.evaluate(
                     input, start == 0 ? identity : Arrays.copyOfRange(identity, start, end), end - start);
         } catch (BobbinException e) {
-            if (isCaught.test(e)) {
-                return null;
+            if (!isCaught.test(e)) {
+                throw e;
             }
-            throw e;
+            if (end - start == 1) {
+                errorWriter.accept(e, results);
+            } else {
+                appendRanges(input, start, end, Math.ceilDiv(end - start, RANGES_PER_SPLIT));
+            }
+            return null;
         }
     }
 }

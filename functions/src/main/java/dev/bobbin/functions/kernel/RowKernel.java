@@ -3,6 +3,7 @@ package dev.bobbin.functions.kernel;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.vector.FlatVector;
 import java.time.DateTimeException;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link RowFunction} to each row. */
@@ -15,7 +16,7 @@ public final class RowKernel implements Kernel {
     private final Arguments in;
     private final Output out;
     private final WorkCounter work = new WorkCounter();
-    private boolean catchesErrors;
+    private @Nullable IntConsumer failedRowListener;
 
     public RowKernel(BoundCall call, RowFunction function) {
         this(call, function, null);
@@ -49,8 +50,8 @@ public final class RowKernel implements Kernel {
     }
 
     /** Makes a row null if it raises an error that TRY catches. It has no effect on containers, which a failed row leaves half written. */
-    public void convertErrorsToNulls() {
-        catchesErrors = !out.isContainer();
+    public void convertErrorsToNulls(IntConsumer listener) {
+        failedRowListener = out.isContainer() ? null : listener;
     }
 
     private void applyToRange(int start, int end, boolean @Nullable [] nulls) {
@@ -65,9 +66,10 @@ public final class RowKernel implements Kernel {
             } catch (BobbinException e) {
                 error = e;
             }
-            if (!catchesErrors || !Errors.isCaughtByTry(error)) {
+            if (failedRowListener == null || !Errors.isCaughtByTry(error)) {
                 throw error;
             }
+            failedRowListener.accept(in.getRow());
             out.writeNull();
         }
     }

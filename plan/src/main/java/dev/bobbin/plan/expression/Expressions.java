@@ -36,6 +36,13 @@ public final class Expressions {
         };
     }
 
+    /** Returns the argument of {@code expression} if that is a call of {@code name}, and else {@code expression}. */
+    public static Expression unwrapCall(Expression expression, String name) {
+        return expression instanceof Call call && call.name().equals(name)
+                ? call.arguments().getFirst()
+                : expression;
+    }
+
     public static BitSet getReferencedColumns(Expression expression) {
         BitSet columns = new BitSet();
         if (expression instanceof ColumnReference column) {

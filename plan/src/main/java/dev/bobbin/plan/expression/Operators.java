@@ -30,6 +30,15 @@ public final class Operators {
     /** Returns its argument. The calls around it run on rows, never on dictionary entries, which may be those of dropped rows. */
     public static final String ROW_VALUE = "$row_value";
 
+    /** Returns its argument, which the plan computes for more rows than the query does. Only logical plans have it. */
+    public static final String SPECULATIVE = "$speculative";
+
+    /** Returns its argument, a copy of an expression that raises the errors itself. Only logical plans have it. */
+    public static final String UNCHECKED = "$unchecked";
+
+    /** Raises its argument, a result of {@link #ERROR_OF}. Returns true if that is null. */
+    public static final String RAISE = "$raise";
+
     // Special forms, whose types the analyzer derives and which the expression compiler implements.
     /** Casts its argument to the call's type. */
     public static final String CAST = "$cast";
@@ -37,6 +46,18 @@ public final class Operators {
     public static final String TRY_CAST = "$try_cast";
     /** Returns null for a row whose argument raises an error that Trino's TRY catches. */
     public static final String TRY = "$try";
+
+    /** Like {@link #TRY}, for every user error. */
+    public static final String CATCH = "$catch";
+
+    /** Returns its BOOLEAN argument, or true for a row in which that raises a user error. */
+    public static final String TRUE_OR_ERROR = "$true_or_error";
+
+    /** Returns the user error that its argument raises, encoded as a VARCHAR, or null. */
+    public static final String ERROR_OF = "$error_of";
+
+    /** Returns whether its argument, a result of {@link #ERROR_OF}, is not null. Estimates expect it to be false. */
+    public static final String IS_ERROR = "$is_error";
     /** Two or more arguments. An error in one is raised only for a row that no earlier argument makes false. */
     public static final String AND = "$and";
     /** Two or more arguments. An error in one is raised only for a row that no earlier argument makes true. */

@@ -28,6 +28,7 @@ import dev.bobbin.planner.logical.ValuesNode;
 import dev.bobbin.planner.rewrite.ColumnPruner;
 import dev.bobbin.planner.rewrite.SetOperationPlanner;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -151,7 +152,13 @@ public final class NodeConverter {
 
     private LogicalRelation addFilter(LogicalRelation input, SymbolScope scope, Expression predicate) {
         ExpressionConverter converter = new ExpressionConverter(this, scope, input.node());
-        ConjunctSequence.listConjuncts(predicate).forEach(converter::addFilter);
+        // Each sub-query is joined to the rows that the earlier conjuncts keep, which also filter the domain of its
+        // correlation.
+        Expressions.splitConjuncts(predicate).stream()
+                .sorted(Comparator.comparing(Subqueries::containsSubquery)
+                        .thenComparing(conjunct ->
+                                Subqueries.containsSubquery(conjunct) && CallProperties.canRejectValues(conjunct)))
+                .forEach(converter::addFilter);
         return input.withNode(converter.getInput(0));
     }
 

@@ -41,7 +41,8 @@ final class Selectivity {
         }
         List<Expression> arguments = call.arguments();
         return switch (call.name()) {
-            case Operators.AND -> estimate(arguments, input);
+            case Operators.AND, Operators.TRUE_OR_ERROR, Operators.SPECULATIVE, Operators.UNCHECKED ->
+                estimate(arguments, input);
             case Operators.OR ->
                 1
                         - arguments.stream()
@@ -57,6 +58,8 @@ final class Selectivity {
                         1,
                         (arguments.size() - 1)
                                 / input.estimate(arguments.getFirst()).distinctCount());
+            case Operators.IS_ERROR -> 0;
+            case Operators.RAISE -> 1;
             case Operators.LIKE -> PATTERN;
             default -> Comparison.find(call.name()).isPresent() ? RANGE : UNKNOWN;
         };

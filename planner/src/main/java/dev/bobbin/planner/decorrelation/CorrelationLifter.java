@@ -8,12 +8,14 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.logical.AggregateNode;
+import dev.bobbin.planner.logical.Assignment;
 import dev.bobbin.planner.logical.BarrierNode;
 import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeBuilder;
 import dev.bobbin.planner.logical.ComputeNode;
+import dev.bobbin.planner.logical.DeferredSum;
 import dev.bobbin.planner.logical.Equality;
 import dev.bobbin.planner.logical.ExpandNode;
 import dev.bobbin.planner.logical.FilterNode;
@@ -26,6 +28,7 @@ import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
 import dev.bobbin.planner.logical.SortLimitNode;
+import dev.bobbin.planner.logical.Speculation;
 import dev.bobbin.planner.logical.UnionNode;
 import dev.bobbin.planner.logical.UnnestNode;
 import dev.bobbin.planner.logical.ValuesNode;
@@ -120,14 +123,17 @@ final class CorrelationLifter {
     Grouped group(Lifted input) {
         BitSet innerIds = input.node().getOutputIds();
         BitSet otherIds = Columns.subtract(Columns.getIds(input.conjuncts()), innerIds);
-        ComputeBuilder compute = new ComputeBuilder(allocator, input.node());
+        ComputeBuilder compute = new ComputeBuilder(allocator, Speculation.SPECULATIVE.markNode(input.node()));
+        // No other conjunct can drop a row for which the only key fails.
+        Speculation keySpeculation = input.getJoinConjuncts().size() > 1 ? Speculation.SPECULATIVE : Speculation.NONE;
         List<ColumnReference> keys = new ArrayList<>(input.domain().values());
         List<Expression> conjuncts = new ArrayList<>();
         for (Expression conjunct : input.conjuncts()) {
             Optional<Equality> equality = Equality.find(conjunct, otherIds, innerIds);
             if (equality.isPresent()
                     && !CallProperties.needsGuard(equality.get().right())) {
-                ColumnReference key = compute.add(equality.get().right());
+                ColumnReference key =
+                        compute.add(keySpeculation.markExpression(equality.get().right()));
                 keys.add(key);
                 conjuncts.add(
                         new Equality(equality.get().left(), key, equality.get().nullsEqual()).toExpression());
@@ -163,11 +169,12 @@ final class CorrelationLifter {
                     decorrelator.joinLateral(domain.node(), LogicalNodes.renameAll(aggregate, domain.domain())));
         }
         Grouped input = group(lift(aggregate.input()));
-        return input.lifted()
-                .withNode(new AggregateNode(
-                        input.lifted().node(),
-                        Columns.concat(input.keys(), aggregate.keys()),
-                        aggregate.aggregations()));
+        List<Assignment> sums = new ArrayList<>();
+        LogicalNode groups = new AggregateNode(
+                input.lifted().node(),
+                Columns.concat(input.keys(), aggregate.keys()),
+                DeferredSum.replaceSums(aggregate.aggregations(), allocator, sums));
+        return input.lifted().withNode(ComputeNode.create(groups, sums));
     }
 
     private Lifted liftLimit(SortLimitNode limit) {

@@ -2,9 +2,11 @@ package dev.bobbin.planner.decorrelation;
 
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Aggregation;
+import dev.bobbin.planner.logical.Assignment;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeNode;
+import dev.bobbin.planner.logical.DeferredSum;
 import dev.bobbin.planner.logical.EmptyGroupDefaults;
 import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinKind;
@@ -12,8 +14,10 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.SharedNode;
+import dev.bobbin.planner.logical.Speculation;
 import dev.bobbin.planner.logical.UnnestNode;
 import dev.bobbin.planner.logical.ValuesNode;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -70,7 +74,10 @@ public final class Decorrelator {
         if (exact.isNeeded()) {
             return decorrelate(join.withSides(exact.getOuter(), exact.rewrite(join.right())));
         }
-        return join.withSides(join.left(), lifted.node())
+        // The sub-query now runs for rows that its correlation drops later.
+        LogicalNode right =
+                lifted.getJoinConjuncts().isEmpty() ? lifted.node() : Speculation.SPECULATIVE.markNode(lifted.node());
+        return join.withSides(join.left(), right)
                 .withConjuncts(Columns.concat(join.conjuncts(), lifted.getJoinConjuncts()));
     }
 
@@ -94,8 +101,13 @@ public final class Decorrelator {
         EmptyGroupDefaults defaults = new EmptyGroupDefaults(allocator);
         List<Aggregation> aggregations =
                 aggregate.aggregations().stream().map(defaults::add).toList();
-        LogicalNode groups = new AggregateNode(grouped.lifted().node(), grouped.keys(), aggregations);
-        return defaults.applyTo(
-                new JoinNode(JoinKind.LEFT, outer, groups, grouped.lifted().getJoinConjuncts()));
+        // A sum overflows only in a group that an outer row reads.
+        List<Assignment> sums = new ArrayList<>();
+        LogicalNode groups = new AggregateNode(
+                grouped.lifted().node(), grouped.keys(), DeferredSum.replaceSums(aggregations, allocator, sums));
+        return ComputeNode.create(
+                defaults.applyTo(new JoinNode(
+                        JoinKind.LEFT, outer, groups, grouped.lifted().getJoinConjuncts())),
+                sums);
     }
 }

@@ -1,11 +1,11 @@
 package dev.bobbin.planner.decorrelation;
 
 import dev.bobbin.functions.expression.CallProperties;
+import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Assignment;
 import dev.bobbin.planner.logical.BarrierNode;
-import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeNode;
@@ -19,6 +19,7 @@ import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
+import dev.bobbin.planner.logical.Speculation;
 import dev.bobbin.planner.rewrite.ColumnPruner;
 import java.util.BitSet;
 import java.util.Collection;
@@ -50,15 +51,19 @@ final class DomainBuilder {
         return canBuild(outer, columns, false) ? outer : SharedNode.create(outer);
     }
 
-    /** Returns whether {@code subquery} can fail for a value that only a dropped row of {@code outer} has. */
+    /** Returns whether {@code subquery} can raise an error that cannot be deferred, for a value that only a dropped row of {@code outer} has. */
     static boolean needsExactDomain(LogicalNode outer, LogicalNode subquery) {
         BitSet outerIds = outer.getOutputIds();
         return LogicalNodes.anyMatch(
                         subquery,
                         node -> node.getExpressions().stream()
-                                .anyMatch(expression -> Columns.readsAny(expression, outerIds)
-                                        && CallProperties.rejectsOrdinaryValues(expression)))
+                                .anyMatch(expression ->
+                                        Columns.readsAny(expression, outerIds) && failsImmediately(expression)))
                 && LogicalNodes.countNodes(outer) <= MAX_EXACT_NODE_COUNT;
+    }
+
+    private static boolean failsImmediately(Expression expression) {
+        return CallProperties.canRejectValues(expression) && !ExpressionProperties.isMovable(expression);
     }
 
     /** Returns the domain with one new column for each of {@code columns}. */
@@ -66,7 +71,9 @@ final class DomainBuilder {
             LogicalNode outer, List<ColumnReference> columns, boolean isExact, ColumnAllocator allocator) {
         LogicalNode source = isExact ? outer : findSource(outer, Columns.getIds(columns));
         return LogicalNodes.copy(
-                new LogicalRelation(new AggregateNode(source, columns, List.of()), columns), allocator);
+                new LogicalRelation(
+                        new AggregateNode(Speculation.UNCHECKED.markNode(source), columns, List.of()), columns),
+                allocator);
     }
 
     private static LogicalNode findSource(LogicalNode node, BitSet ids) {
@@ -78,12 +85,7 @@ final class DomainBuilder {
                         source,
                         filter.conjuncts().stream()
                                 .filter(conjunct -> !Columns.readsAny(conjunct, dropped)
-                                        && CallProperties.isDeterministic(conjunct)
-                                        && !CallProperties.canFailExplicitly(conjunct))
-                                .map(conjunct -> ExpressionProperties.canDefer(conjunct)
-                                                && !ExpressionProperties.canBeJoinKey(conjunct)
-                                        ? Calls.acceptFailingRows(conjunct)
-                                        : conjunct)
+                                        && ExpressionProperties.isMovable(conjunct))
                                 .toList());
             }
             // A superset would expose the rows that a view hides to the sub-query.
@@ -92,7 +94,7 @@ final class DomainBuilder {
             case AggregateNode aggregate when aggregate.keys().isEmpty() -> node;
             case SingleInputNode single when providesColumns(single.input(), ids) -> findSource(single.input(), ids);
             case ComputeNode compute
-            when compute.getExpressions().stream().anyMatch(CallProperties::rejectsOrdinaryValues) -> node;
+            when compute.getExpressions().stream().anyMatch(DomainBuilder::failsImmediately) -> node;
             case ComputeNode compute -> {
                 List<Assignment> assignments = compute.assignments().stream()
                         .filter(assignment -> ids.get(assignment.output().index()))

@@ -66,6 +66,7 @@ public final class ExpressionSimplifier {
             case Operators.OR -> BooleanSimplifier.or(arguments);
             case Operators.NOT -> BooleanSimplifier.not(arguments.getFirst());
             case Operators.CAST -> simplifyCast(arguments.getFirst(), call.type());
+            case Operators.TRUE_OR_ERROR -> Calls.acceptFailingRows(arguments.getFirst());
             case Operators.CASE -> simplifyCase(call);
             case Operators.COALESCE -> simplifyCoalesce(call);
             case Operators.IN -> comparisons.simplifyIn(call);

@@ -195,8 +195,7 @@ final class JoinGraph {
             return;
         }
         node.getExpressions().stream()
-                .filter(expression -> CallProperties.containsCall(
-                        expression, call -> call.name().equals(Operators.TRY)))
+                .filter(expression -> CallProperties.containsCall(expression, CallProperties::catchesErrors))
                 .forEach(tryExpressions::add);
         int firstVertex = vertices.size();
         addNode(node.getInputs().getFirst());
@@ -236,8 +235,9 @@ final class JoinGraph {
         if (required.isEmpty()) {
             required.set(firstVertex);
         }
-        // A condition that needs a guard must see only the rows that it saw before.
-        if (!attachment.getExpressions().stream().allMatch(ExpressionProperties::isUnguarded)) {
+        // Such a join raises the errors of its condition itself, so it must see only the rows that it saw before.
+        if (attachment.getExpressions().stream()
+                .anyMatch(each -> CallProperties.canRejectValues(each) || !CallProperties.isDeterministic(each))) {
             required.set(firstVertex, vertices.size());
         }
         addVertex(
@@ -256,11 +256,10 @@ final class JoinGraph {
                 : Expressions.replaceColumns(expression, column -> definitions.getOrDefault(column, column));
     }
 
-    /** Deferring a condition between vertices can make their join quadratic, so that is done only if it needs a guard. */
     private boolean canReorder(Expression conjunct) {
-        return ExpressionProperties.isMovable(conjunct)
-                || (ExpressionProperties.isUnguarded(conjunct)
-                        && findVertices(List.of(conjunct)).cardinality() > 1);
+        return ExpressionProperties.isUnguarded(conjunct)
+                || (ExpressionProperties.isMovable(conjunct)
+                        && createEdge(conjunct).sides().isEmpty());
     }
 
     private void addMovable(Expression conjunct) {
@@ -294,8 +293,8 @@ final class JoinGraph {
     }
 
     /**
-     * A conjunct that can fail is evaluated last, unless it is the only key between its vertices. Such a key waits for the joins
-     * that can drop rows of the side on which it can fail, unless they would multiply those rows.
+     * An equality that needs a guard is expected to fail for many rows, which cannot be hashed. It is a key only if its vertices have
+     * no other, and then waits for the joins that can drop rows of the failing side, unless they would multiply those rows.
      */
     private void addImmovable(Expression conjunct) {
         Edge edge = createEdge(conjunct);
@@ -303,7 +302,9 @@ final class JoinGraph {
                 || edges.stream()
                         .anyMatch(other ->
                                 !other.sides().isEmpty() && other.vertices().equals(edge.vertices()));
-        if (edge.sides().isEmpty() || connected || !CallProperties.isDeterministic(conjunct)) {
+        if (connected && ExpressionProperties.isMovable(conjunct)) {
+            edges.add(new Edge(conjunct, edge.vertices(), List.of()));
+        } else if (edge.sides().isEmpty() || connected || !CallProperties.isDeterministic(conjunct)) {
             finalConjuncts.add(conjunct);
         } else {
             BitSet required = (BitSet) edge.vertices().clone();

@@ -1,8 +1,10 @@
 package dev.bobbin.planner.logical;
 
+import com.google.common.collect.Lists;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.Literal;
@@ -58,11 +60,15 @@ public final class Calls {
         return new Call(Operators.CASE, List.of(condition, ifTrue, otherwise), ifTrue.type());
     }
 
-    /** Returns a predicate that is true where {@code predicate} is true or raises an error that TRY catches. */
+    /** Returns a predicate that is true where {@code predicate}, which is movable, is true or fails. */
     public static Expression acceptFailingRows(Expression predicate) {
-        return coalesce(
-                new Call(Operators.TRY, List.of(coalesce(predicate, Expression.FALSE)), SimpleType.BOOLEAN),
-                Expression.TRUE);
+        if (!CallProperties.canRejectValues(predicate)) {
+            return predicate;
+        }
+        // Pruning and the join operators read the structure of AND and OR.
+        return predicate instanceof Call call && (isCall(call, Operators.AND) || isCall(call, Operators.OR))
+                ? new Call(call.name(), Lists.transform(call.arguments(), Calls::acceptFailingRows), call.type())
+                : new Call(Operators.TRUE_OR_ERROR, List.of(predicate), SimpleType.BOOLEAN);
     }
 
     public static boolean isCall(Expression expression, String name) {

@@ -29,9 +29,9 @@ public final class ExpressionProperties {
 
     private ExpressionProperties() {}
 
-    /** Returns whether {@code expression} can be evaluated on any rows, any number of times. */
+    /** Returns whether {@code expression} can be evaluated on any rows, any number of times, if its errors are deferred. */
     public static boolean isMovable(Expression expression) {
-        return CallProperties.isDeterministic(expression) && !CallProperties.rejectsOrdinaryValues(expression);
+        return CallProperties.isDeterministic(expression) && !CallProperties.canFailExplicitly(expression);
     }
 
     /**
@@ -42,34 +42,18 @@ public final class ExpressionProperties {
             Expression expression, Function<ColumnReference, Expression> definitions) {
         return CallProperties.containsCall(
                 expression,
-                call -> call.name().equals(Operators.TRY)
+                call -> CallProperties.catchesErrors(call)
                         && Columns.listReferences(call).stream()
                                 .map(definitions)
                                 .anyMatch(CallProperties::canFail));
     }
 
-    /** Returns whether {@code conjunct} should follow the other conditions, while {@link Calls#acceptFailingRows} takes its place. */
-    public static boolean canDefer(Expression conjunct) {
-        return CallProperties.rejectsOrdinaryValues(conjunct)
-                && CallProperties.isDeterministic(conjunct)
-                && !CallProperties.canFailExplicitly(conjunct);
+    /** Returns whether {@code expression} can fail, and a row can carry that error to a later operator. */
+    public static boolean canDefer(Expression expression) {
+        return CallProperties.canRejectValues(expression) && isMovable(expression);
     }
 
-    /** Returns whether {@code condition} has, under AND and OR only, an equality whose operands read disjoint sets of columns. */
-    public static boolean canBeJoinKey(Expression condition) {
-        if (Calls.isCall(condition, Operators.AND) || Calls.isCall(condition, Operators.OR)) {
-            return Expressions.getChildren(condition).stream().anyMatch(ExpressionProperties::canBeJoinKey);
-        }
-        return Equality.find(condition)
-                .filter(equality -> {
-                    BitSet leftIds = Expressions.getReferencedColumns(equality.left());
-                    BitSet rightIds = Expressions.getReferencedColumns(equality.right());
-                    return !leftIds.isEmpty() && !rightIds.isEmpty() && !leftIds.intersects(rightIds);
-                })
-                .isPresent();
-    }
-
-    /** Like {@link #isMovable}, for a rewrite without which a join can be quadratic. Only an expression that needs a guard prevents it. */
+    /** Returns whether {@code expression} is movable and not expected to fail for many rows, each of which would cost an exception. */
     public static boolean isUnguarded(Expression expression) {
         return CallProperties.isDeterministic(expression) && !CallProperties.needsGuard(expression);
     }

@@ -7,6 +7,7 @@ import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.conversion.NodeConverter;
 import dev.bobbin.planner.cost.Estimator;
+import dev.bobbin.planner.deferral.ErrorDeferral;
 import dev.bobbin.planner.expression.Evaluator;
 import dev.bobbin.planner.expression.ExpressionSimplifier;
 import dev.bobbin.planner.join.JoinReorderer;
@@ -103,6 +104,7 @@ public final class Optimizer {
                 new Pass(
                         "Compute push-down",
                         node -> new ComputePushdown(allocator, estimator).rewrite(node, outputIds)),
-                new Pass("Rollup cascade", node -> RollupCascade.rewrite(node, allocator, estimator)));
+                new Pass("Rollup cascade", node -> RollupCascade.rewrite(node, allocator, estimator)),
+                new Pass("Error deferral", new ErrorDeferral(allocator, estimator, evaluator)::rewrite));
     }
 }

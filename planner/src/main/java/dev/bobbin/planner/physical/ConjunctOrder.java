@@ -8,9 +8,7 @@ import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.cost.Estimator;
-import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.Columns;
-import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.LogicalNode;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Orders conjuncts so that those that drop the most rows for their cost come first, and those that can fail last. */
 final class ConjunctOrder {
@@ -50,33 +47,10 @@ final class ConjunctOrder {
                 .toList();
         return Columns.concat(
                 sorted,
-                Stream.concat(conjuncts.stream(), copyGuards(conjuncts))
-                        .filter(conjunct -> !canReorder(conjunct))
-                        .sorted(Comparator.comparing(ConjunctOrder::mustRunLast)
-                                .thenComparing(conjunct -> !isEarlyCopy(conjunct)))
-                        .toList());
+                conjuncts.stream().filter(conjunct -> !canReorder(conjunct)).toList());
     }
 
-    /** Returns an early copy of each conjunct that runs last, although it may guard a later one that does not. */
-    private static Stream<Expression> copyGuards(List<Expression> conjuncts) {
-        return conjuncts.reversed().stream()
-                .dropWhile(conjunct -> canReorder(conjunct) || mustRunLast(conjunct) || isEarlyCopy(conjunct))
-                .filter(conjunct -> mustRunLast(conjunct) && ExpressionProperties.canDefer(conjunct))
-                .map(Calls::acceptFailingRows)
-                .filter(copy -> !conjuncts.contains(copy));
-    }
-
-    private static boolean mustRunLast(Expression conjunct) {
-        return CallProperties.needsGuard(conjunct) || !CallProperties.isDeterministic(conjunct);
-    }
-
-    /** Returns whether {@code conjunct} is {@code coalesce(TRY(condition), ...)}, which stands in for a deferred condition. */
-    private static boolean isEarlyCopy(Expression conjunct) {
-        return Calls.isCall(conjunct, Operators.COALESCE)
-                && Calls.isCall(Expressions.getChildren(conjunct).getFirst(), Operators.TRY);
-    }
-
-    /** A conjunct that can fail must follow those that are written before it, which may guard it. */
+    /** The conjuncts that can fail keep the order that error deferral gave them. */
     private static boolean canReorder(Expression conjunct) {
         return CallProperties.isDeterministic(conjunct) && !CallProperties.canFail(conjunct);
     }

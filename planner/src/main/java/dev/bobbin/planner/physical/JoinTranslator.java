@@ -15,6 +15,7 @@ import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeBuilder;
 import dev.bobbin.planner.logical.Equality;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
@@ -96,16 +97,16 @@ final class JoinTranslator {
         return new Translated(shouldSwap(physical, sizeRatio) ? physical.swapSides() : physical, outputs);
     }
 
-    /** A key is computed for every row of its side, so one that needs a guard is used only if there is no other. */
+    /** A key is computed for every row of its side, so one that can fail is used only if there is no other. */
     private static List<Equality> extractKeys(JoinNode join, List<Expression> residual) {
         BitSet leftIds = join.left().getOutputIds();
         BitSet rightIds = join.right().getOutputIds();
         List<Expression> conjuncts = new ArrayList<>(join.conjuncts());
-        conjuncts.sort(Comparator.comparing(CallProperties::needsGuard));
+        conjuncts.sort(Comparator.comparing(CallProperties::canRejectValues));
         List<Equality> keys = new ArrayList<>();
         for (Expression conjunct : conjuncts) {
             Equality.find(conjunct, leftIds, rightIds)
-                    .filter(_ -> keys.isEmpty() || !CallProperties.needsGuard(conjunct))
+                    .filter(_ -> keys.isEmpty() || !CallProperties.canRejectValues(conjunct))
                     .ifPresentOrElse(keys::add, () -> residual.add(conjunct));
         }
         keys.replaceAll(key -> new Equality(
@@ -118,14 +119,12 @@ final class JoinTranslator {
 
     /** Returns {@code key} as null in the rows that {@code residual} excludes by the columns of their side alone, if it can fail in them. */
     private static Expression guardKey(Expression key, List<Expression> residual, BitSet sideIds) {
-        if (!CallProperties.rejectsOrdinaryValues(key)) {
+        if (!CallProperties.canRejectValues(key)) {
             return key;
         }
         List<Expression> guards = residual.stream()
-                .filter(conjunct -> Columns.readsOnly(conjunct, sideIds)
-                        && CallProperties.isDeterministic(conjunct)
-                        && !CallProperties.canFailExplicitly(conjunct))
-                .map(conjunct -> CallProperties.canFail(conjunct) ? Calls.acceptFailingRows(conjunct) : conjunct)
+                .filter(conjunct -> Columns.readsOnly(conjunct, sideIds) && ExpressionProperties.isMovable(conjunct))
+                .map(Calls::acceptFailingRows)
                 .toList();
         return guards.isEmpty()
                 ? key

@@ -16,6 +16,7 @@ import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SortLimitNode;
+import dev.bobbin.planner.logical.Speculation;
 import dev.bobbin.planner.logical.UnionNode;
 import dev.bobbin.planner.logical.UniqueKeys;
 import dev.bobbin.planner.logical.UnnestNode;
@@ -100,7 +101,8 @@ public final class ColumnPruner {
                 .toList();
         if (kept.isEmpty()
                 && !aggregate.keys().isEmpty()
-                && UniqueKeys.isUnique(aggregate.input(), Columns.getIds(aggregate.keys()))) {
+                && UniqueKeys.isUnique(aggregate.input(), Columns.getIds(aggregate.keys()))
+                && !Speculation.hasUncheckedExpression(aggregate.input())) {
             return aggregate.input();
         }
         return kept.isEmpty() && aggregate.keys().isEmpty()

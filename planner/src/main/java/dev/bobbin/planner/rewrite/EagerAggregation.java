@@ -21,6 +21,7 @@ import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
+import dev.bobbin.planner.logical.Speculation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -213,7 +214,8 @@ public final class EagerAggregation {
                 .map(aggregation -> aggregation.renameColumns(column ->
                         column.equals(aggregation.output()) ? column : below.add(compute.getDefinition(column))))
                 .toList();
-        SplitAggregation split = new SplitAggregation(allocator, below.build(), aggregations);
+        SplitAggregation split =
+                new SplitAggregation(allocator, Speculation.SPECULATIVE.markNode(below.build()), aggregations);
         LogicalNode node = split.buildFirstStep(keyColumns);
         for (Step step : candidate.path().reversed()) {
             List<LogicalNode> inputs = new ArrayList<>(step.node().getInputs());

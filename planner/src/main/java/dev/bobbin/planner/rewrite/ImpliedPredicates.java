@@ -36,7 +36,7 @@ final class ImpliedPredicates {
             return Expression.TRUE;
         }
         if (Columns.readsOnly(predicate, ids)) {
-            return CallProperties.rejectsOrdinaryValues(predicate) ? keepFailingRows(predicate) : predicate;
+            return ExpressionProperties.isMovable(predicate) ? Calls.acceptFailingRows(predicate) : Expression.TRUE;
         }
         List<Expression> arguments = Expressions.getChildren(predicate);
         if (Calls.isCall(predicate, Operators.AND)) {
@@ -75,12 +75,6 @@ final class ImpliedPredicates {
                 .toList();
     }
 
-    private static Expression keepFailingRows(Expression predicate) {
-        return CallProperties.canFailExplicitly(predicate)
-                ? Expression.TRUE
-                : Calls.coalesce(new Call(Operators.TRY, List.of(predicate), SimpleType.BOOLEAN), Expression.TRUE);
-    }
-
     /** Returns what {@code source} is known to satisfy in the left side of an equality, in terms of the right side. */
     static List<Expression> transfer(LogicalNode source, List<Equality> equalities) {
         List<Expression> transferred = new ArrayList<>();
@@ -106,7 +100,7 @@ final class ImpliedPredicates {
                         && ids.get(column.index())
                         && ExpressionProperties.isMovable(conjunct)
                         && !conjunct.equals(Calls.not(Calls.isNull(column)))) {
-                    known.add(conjunct);
+                    known.add(Calls.acceptFailingRows(conjunct));
                 }
             }
         }

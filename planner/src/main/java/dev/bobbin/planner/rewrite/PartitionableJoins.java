@@ -27,6 +27,7 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
 import dev.bobbin.planner.logical.Reproducibility;
+import dev.bobbin.planner.logical.Speculation;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -111,7 +112,10 @@ public final class PartitionableJoins {
         LogicalRelation matchedKeys = LogicalNodes.copy(
                 new LogicalRelation(
                         new AggregateNode(
-                                new JoinNode(JoinKind.INNER, larger, smaller, join.conjuncts()), keys, List.of()),
+                                Speculation.UNCHECKED.markNode(
+                                        new JoinNode(JoinKind.INNER, larger, smaller, join.conjuncts())),
+                                keys,
+                                List.of()),
                         keys),
                 allocator);
         JoinNode unmatched = new JoinNode(

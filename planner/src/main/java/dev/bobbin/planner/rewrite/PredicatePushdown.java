@@ -11,6 +11,7 @@ import dev.bobbin.planner.expression.ExpressionSimplifier;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Assignment;
 import dev.bobbin.planner.logical.BarrierNode;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeNode;
@@ -27,6 +28,7 @@ import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
 import dev.bobbin.planner.logical.SortLimitNode;
+import dev.bobbin.planner.logical.Speculation;
 import dev.bobbin.planner.logical.UnionNode;
 import dev.bobbin.planner.logical.UnnestNode;
 import dev.bobbin.planner.logical.ValuesNode;
@@ -40,7 +42,7 @@ import java.util.function.Predicate;
 /**
  * Moves each conjunct to the lowest node that can evaluate it, and removes the nodes that cannot return a row.
  *
- * <p>A conjunct that can fail never moves below an operator that drops rows, and a non-deterministic one does not move.
+ * <p>A conjunct that can fail moves below joins too, since a later pass defers its errors. A non-deterministic one does not move.
  */
 public final class PredicatePushdown {
     /** Inlining definitions into a conjunct may add this many nodes, which prevents exponential growth. */
@@ -109,7 +111,10 @@ public final class PredicatePushdown {
     }
 
     private LogicalNode pushThrough(SingleInputNode node, List<Expression> conjuncts, BitSet passingIds) {
-        return pushThrough(node, Partition.of(conjuncts, conjunct -> canMoveTo(conjunct, passingIds)));
+        return pushThrough(
+                node,
+                Partition.of(conjuncts, conjunct -> canMoveTo(conjunct, passingIds))
+                        .retainFailingConjuncts());
     }
 
     /** Moves only the conjuncts that keep or drop whole groups of {@code keys}. */
@@ -119,8 +124,10 @@ public final class PredicatePushdown {
         return pushThrough(
                 node,
                 Partition.of(
-                        conjuncts,
-                        conjunct -> canMoveTo(conjunct, keyIds) && ExpressionProperties.isConstantInGroup(conjunct)));
+                                conjuncts,
+                                conjunct ->
+                                        canMoveTo(conjunct, keyIds) && ExpressionProperties.isConstantInGroup(conjunct))
+                        .retainFailingConjuncts());
     }
 
     private LogicalNode pushThrough(SingleInputNode node, Partition partition) {
@@ -137,7 +144,7 @@ public final class PredicatePushdown {
             Expression inlined = simplifier.substitute(conjunct, compute::getDefinition);
             if (CallProperties.isDeterministic(inlined)
                     && !ExpressionProperties.readsFailingColumnInTry(conjunct, compute::getDefinition)
-                    && (remaining.isEmpty() || !CallProperties.rejectsOrdinaryValues(inlined))
+                    && (remaining.isEmpty() || ExpressionProperties.isMovable(inlined))
                     && ExpressionProperties.getDepth(inlined)
                             <= Math.max(MAX_INLINED_DEPTH, ExpressionProperties.getDepth(conjunct))
                     && ExpressionProperties.countNodes(inlined)
@@ -224,6 +231,9 @@ public final class PredicatePushdown {
                 condition = extractConjuncts(condition, leftIds, toLeft);
             }
             condition = extractConjuncts(condition, join.right().getOutputIds(), toRight);
+            if (kind != JoinKind.INNER) {
+                toRight.replaceAll(Speculation.SPECULATIVE::markExpression);
+            }
         }
         JoinNode rewritten = join.withConjuncts(condition.stream().distinct().toList());
         LogicalNode left = push(join.left(), toLeft);
@@ -259,7 +269,7 @@ public final class PredicatePushdown {
     private static boolean canMoveTo(Expression conjunct, BitSet ids) {
         return Columns.readsAny(conjunct, ids)
                 && Columns.readsOnly(conjunct, ids)
-                && !CallProperties.rejectsOrdinaryValues(conjunct);
+                && ExpressionProperties.isMovable(conjunct);
     }
 
     private static LogicalNode addFilter(LogicalNode input, List<Expression> conjuncts) {
@@ -272,6 +282,17 @@ public final class PredicatePushdown {
             conjuncts.forEach(
                     conjunct -> (test.test(conjunct) ? partition.accepted : partition.rejected).add(conjunct));
             return partition;
+        }
+
+        /** Rejects the conjuncts that can fail, and accepts in their place copies that keep the failing rows. */
+        Partition retainFailingConjuncts() {
+            return new Partition(
+                    accepted.stream().map(Calls::acceptFailingRows).toList(),
+                    Columns.concat(
+                            accepted.stream()
+                                    .filter(CallProperties::canRejectValues)
+                                    .toList(),
+                            rejected));
         }
     }
 }

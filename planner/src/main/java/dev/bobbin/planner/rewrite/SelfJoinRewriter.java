@@ -1,5 +1,6 @@
 package dev.bobbin.planner.rewrite;
 
+import com.google.common.collect.Lists;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.signature.FunctionProperty;
@@ -19,6 +20,7 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SingleInputNode;
+import dev.bobbin.planner.logical.Speculation;
 import dev.bobbin.planner.logical.WindowInvocation;
 import dev.bobbin.planner.logical.WindowNode;
 import java.util.ArrayList;
@@ -111,7 +113,9 @@ public final class SelfJoinRewriter {
                         .allMatch(key -> keys.stream()
                                 .anyMatch(equality -> equality.right().equals(key)
                                         && equality.left().equals(toJoined.apply(key))))
-                && joined.conjuncts().containsAll(Columns.replaceAll(grouped.conjuncts(), toJoined));
+                && Lists.transform(joined.conjuncts(), Speculation::removeMarks)
+                        .containsAll(Lists.transform(
+                                Columns.replaceAll(grouped.conjuncts(), toJoined), Speculation::removeMarks));
     }
 
     /** If a partial step shrinks the aggregate's exchange, the join saves the window's sort at little cost. */

@@ -41,7 +41,7 @@ public final class SetOperationPlanner {
     }
 
     /** Returns the UNION ALL of {@code branches}, which may share subtrees. An output that a branch lacks is null in its rows. */
-    LogicalNode uniteCopies(List<LogicalNode> branches, List<ColumnReference> outputs) {
+    public LogicalNode uniteCopies(List<LogicalNode> branches, List<ColumnReference> outputs) {
         List<LogicalRelation> copies = new ArrayList<>();
         for (LogicalNode branch : branches) {
             BitSet ids = branch.getOutputIds();

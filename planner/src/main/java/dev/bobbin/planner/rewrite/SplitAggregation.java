@@ -4,7 +4,7 @@ import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
-import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.aggregate.SumStates;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -18,10 +18,10 @@ import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeBuilder;
 import dev.bobbin.planner.logical.ComputeNode;
+import dev.bobbin.planner.logical.DeferredSum;
 import dev.bobbin.planner.logical.LogicalNode;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Aggregations in two steps: over fine groups, then over those results. The second step ignores nulls. */
 final class SplitAggregation {
@@ -50,8 +50,8 @@ final class SplitAggregation {
             case AggregateNames.MIN, AggregateNames.MAX ->
                 aggregation.arguments().size() == 1;
             // A REAL sum is accumulated as a DOUBLE, so rounding it between the steps would change it.
-            // A first sum of months can overflow although the result fits, and no function converts it to a wider type.
-            case AggregateNames.SUM -> type != SimpleType.REAL && type != SimpleType.INTERVAL_YEAR_TO_MONTH;
+            case AggregateNames.SUM -> type != SimpleType.REAL;
+            case SumStates.SUM_STATE -> true;
             // The sum of wider decimals may not fit a decimal, although their average does.
             case AggregateNames.AVG ->
                 type == SimpleType.DOUBLE
@@ -76,10 +76,12 @@ final class SplitAggregation {
 
     /** Returns the aggregation that combines the results of {@code partial}, a call of a first step. */
     static Aggregation createMerge(Aggregation partial, ColumnAllocator allocator) {
-        boolean counts = List.of(AggregateNames.COUNT, AggregateNames.COUNT_IF).contains(partial.name());
+        boolean addsNumbers = List.of(AggregateNames.COUNT, AggregateNames.COUNT_IF, SumStates.SUM_STATE)
+                        .contains(partial.name())
+                && Types.isNumeric(partial.output().type());
         return new Aggregation(
                 allocator.allocate(partial.output().type()),
-                counts ? AggregateNames.SUM : partial.name(),
+                addsNumbers ? AggregateNames.SUM : partial.name(),
                 List.of(partial.output()));
     }
 
@@ -96,10 +98,12 @@ final class SplitAggregation {
         ColumnReference output = aggregation.output();
         Expression result = switch (aggregation.name()) {
             case AggregateNames.COUNT, AggregateNames.COUNT_IF ->
-                Calls.coalesce(addSteps(aggregation, AggregateNames.SUM), Calls.bigint(0));
+                Calls.coalesce(addSteps(aggregation), Calls.bigint(0));
             case AggregateNames.AVG -> addAverage(aggregation);
-            case AggregateNames.SUM -> addSum(aggregation);
-            default -> addSteps(aggregation, aggregation.name());
+            default ->
+                DeferredSum.find(aggregation, allocator)
+                        .map(sum -> sum.getResult(addSteps(sum.state())))
+                        .orElseGet(() -> addSteps(aggregation));
         };
         results.add(new Assignment(output, result));
     }
@@ -116,9 +120,9 @@ final class SplitAggregation {
                 allocator.allocate(sumType), AggregateNames.SUM, List.of(input.add(Calls.cast(argument, termType))));
         Aggregation count =
                 new Aggregation(allocator.allocate(SimpleType.BIGINT), AggregateNames.COUNT, List.of(argument));
-        Expression dividend = addSteps(sum.withFilter(average.filter()), AggregateNames.SUM);
+        Expression dividend = addSteps(sum.withFilter(average.filter()));
         Expression divisor = Calls.cast(
-                addSteps(count.withFilter(average.filter()), AggregateNames.SUM),
+                addSteps(count.withFilter(average.filter())),
                 type instanceof DecimalType ? new DecimalType(DecimalType.MAX_SHORT_PRECISION, 0) : type);
         return new Call(
                 Operators.DIVIDE,
@@ -126,31 +130,10 @@ final class SplitAggregation {
                 type);
     }
 
-    private Expression addSum(Aggregation sum) {
-        Type type = sum.output().type();
-        ColumnReference term = sum.arguments().getFirst();
-        if (type == SimpleType.INTERVAL_DAY_TO_SECOND) {
-            Expression millis =
-                    addIntegerSum(new Call("to_milliseconds", List.of(term), SimpleType.BIGINT), sum.filter());
-            return new Call(Operators.MULTIPLY, List.of(new Expression.Literal(type, Value.of(1L)), millis), type);
-        }
-        return type == SimpleType.BIGINT ? addIntegerSum(term, sum.filter()) : addSteps(sum, AggregateNames.SUM);
-    }
-
-    /** Integers are summed as decimals, because the first step's sum may exceed 64 bits although the result does not. */
-    private Expression addIntegerSum(Expression term, @Nullable ColumnReference filter) {
-        Aggregation wideSum = new Aggregation(
-                allocator.allocate(new DecimalType(DecimalType.MAX_PRECISION, 0)),
-                AggregateNames.SUM,
-                List.of(input.add(Calls.cast(term, new DecimalType(BIGINT_PRECISION, 0)))));
-        return Calls.cast(addSteps(wideSum.withFilter(filter), AggregateNames.SUM), SimpleType.BIGINT);
-    }
-
-    private ColumnReference addSteps(Aggregation aggregation, String secondName) {
-        ColumnReference partial = allocator.allocate(aggregation.output().type());
-        ColumnReference total = allocator.allocate(partial.type());
-        firstStep.add(aggregation.withOutput(partial));
-        secondStep.add(new Aggregation(total, secondName, List.of(partial)));
-        return total;
+    private ColumnReference addSteps(Aggregation aggregation) {
+        firstStep.add(
+                aggregation.withOutput(allocator.allocate(aggregation.output().type())));
+        secondStep.add(createMerge(firstStep.getLast(), allocator));
+        return secondStep.getLast().output();
     }
 }

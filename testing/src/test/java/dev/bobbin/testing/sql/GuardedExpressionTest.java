@@ -2,7 +2,6 @@ package dev.bobbin.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -97,7 +96,6 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("correlated-subqueries-copy-outer-query")
     void conditionOfASubqueryRunsAfterItsCorrelation() {
         String from = "FROM refs r WHERE r.kind = k.kind AND CAST(text AS integer) > 990";
         assertValue("SELECT count(*) FROM kinds k WHERE name = 'order' AND EXISTS (SELECT 1 " + from + ")", 1);
@@ -122,13 +120,20 @@ class GuardedExpressionTest {
         String sql = "EXPLAIN SELECT count(b.id) FROM refs a " + join
                 + " refs b ON a.kind = b.kind AND CAST(a.id AS varchar(9)) = CAST(b.id AS varchar(9))";
 
-        assertThat(ENGINE.execute(sql).rows().getFirst().toString())
-                .contains("HashJoin")
+        String plan = ENGINE.execute(sql).rows().getFirst().get(0).asString();
+        // Each further join reads only the rows of one input whose key fails.
+        assertThat(plan.lines().filter(line -> line.contains("Join ")))
+                .hasSize(1
+                        + (int) plan.lines()
+                                .filter(line -> line.contains("Filter is_error("))
+                                .count())
+                .first()
+                .asString()
+                .contains("HashJoin", " AND ")
                 .doesNotContain("where");
     }
 
     @Test
-    @ExpectedFailure("join-key-with-function-is-quadratic")
     void functionInAJoinKeyIsNotEvaluatedForARowThatAnotherKeyDrops() {
         assertValue(
                 "SELECT count(*) FROM refs r JOIN orders o ON r.kind * 100 = o.id + 99 AND CAST(o.id AS varchar) = url_decode(r.text)",
@@ -155,7 +160,6 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("correlation-loses-join-key")
     void equalityInTheDomainOfACorrelationIsNotEvaluatedForDroppedRows() {
         assertValue(
                 "SELECT sum((SELECT count(*) FROM orders o WHERE o.id < r.divisor)) FROM %s WHERE CAST(text AS bigint) = r.id"
@@ -191,7 +195,7 @@ class GuardedExpressionTest {
                 .getFirst()
                 .toString();
 
-        assertThat(plan).containsPattern("Join INNER on kind.*Join INNER");
+        assertThat(plan).containsPattern("Join INNER on kind.*HashJoin");
     }
 
     @Test
@@ -206,7 +210,7 @@ class GuardedExpressionTest {
                     .get(0)
                     .asString();
 
-            assertThat(plan).contains("HashJoin").doesNotContainPattern("Join.* where ");
+            assertThat(plan).contains("HashJoin").doesNotContainPattern("Join.* where (?!is_error)");
         }
     }
 
@@ -231,13 +235,11 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("overflow-before-join")
     void overflowIsNotRaisedForARowThatAJoinDrops() {
         assertValue("SELECT count(*) FROM %s WHERE amount * 2 = 2".formatted(ORDER_REFS), 500);
     }
 
     @Test
-    @ExpectedFailure("join-key-with-function-is-quadratic")
     void keyOfAnOuterJoinIsNotEvaluatedForARowThatAnotherKeyDrops() {
         assertValue(
                 "SELECT count(o.id) FROM refs r LEFT JOIN orders o ON r.kind * 100 = o.id + 99 AND CAST(o.id AS varchar) = url_decode(r.text)",
@@ -245,7 +247,6 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("dividing-guard-runs-last")
     void divisionOverTwoTablesGuardsAFunction() {
         assertValue(
                 "SELECT count(*) FROM refs r JOIN kinds k ON r.kind = k.kind WHERE 10 / (r.kind + length(name)) = 1 AND url_decode(text) = text",
@@ -253,11 +254,63 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("dividing-guard-runs-last")
     void castFromTextOfTwoTablesGuardsAFunction() {
         assertValue(
                 "SELECT count(*) FROM refs r JOIN kinds k ON r.kind = k.kind WHERE CAST(IF(name = 'order', text, '0') AS integer) > 0 AND url_decode(text) = text",
                 500);
+    }
+
+    @Test
+    void correlatedSumOverflowsOnlyInAGroupThatIsRead() {
+        String sql = "SELECT (SELECT sum(amount) FROM refs r WHERE r.kind = k.kind %s) FROM kinds k WHERE name = '%s'";
+        for (String grouping : List.of("", "GROUP BY divisor")) {
+            assertValue(sql.formatted(grouping, "order"), 500);
+            assertThat(ENGINE.execute(sql.formatted(grouping, "note")).errorName())
+                    .isEqualTo("NUMERIC_VALUE_OUT_OF_RANGE");
+        }
+    }
+
+    @Test
+    void deferredErrorKeepsItsNameAndMessage() {
+        assertThat(ENGINE.execute(
+                        "SELECT (SELECT max(CAST(text AS integer)) FROM refs r WHERE r.kind = k.kind) FROM kinds k"))
+                .isEqualTo(ENGINE.execute("SELECT CAST(text AS integer) FROM refs"));
+    }
+
+    @Test
+    void joinKeyThatOverflowsHasNoMatch() {
+        assertValue("SELECT count(*) FROM refs r JOIN orders o ON o.id = r.amount * 2 AND o.id > r.kind", 500);
+        String sql = """
+                WITH days AS (SELECT id, date_add('day', id, DATE '2024-01-01') d FROM orders)
+                SELECT count(*) FROM days a JOIN days b ON a.d = b.d + INTERVAL '1' %s AND a.id > b.id""";
+        assertValue(sql.formatted("DAY"), 9);
+        assertThat(ENGINE.execute(sql.formatted("HOUR")).errorName()).isEqualTo("INVALID_FUNCTION_ARGUMENT");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "LEFT JOIN", "FULL JOIN"})
+    void seriesOfFailingJoinKeysIsNotExponential(String kind) {
+        for (String condition : List.of(
+                "o%1$s.id = r.id AND url_decode(r.text) = CAST(o%1$s.id AS varchar(9))",
+                "o%1$s.id <= r.kind * 10 - 1 AND url_decode(r.text) = CAST(o%1$s.id AS varchar(9))")) {
+            String joins = IntStream.range(0, 16)
+                    .mapToObj(index ->
+                            " %s orders o%s ON r.kind = 1 AND %s".formatted(kind, index, condition.formatted(index)))
+                    .collect(Collectors.joining());
+            assertValue("SELECT count(o15.id + r.id) FROM refs r" + joins, 5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                " AND EXISTS (SELECT 1 FROM refs r WHERE r.kind = k.kind AND CAST(text AS integer) > %s)",
+                " AND kind + 30 IN (SELECT id + 2 * %s FROM refs r WHERE r.kind = k.kind)"
+            })
+    void seriesOfFailingSemiJoinsIsNotExponential(String condition) {
+        String conditions =
+                IntStream.range(0, 16).mapToObj(condition::formatted).collect(Collectors.joining());
+        assertValue("SELECT count(*) FROM kinds k WHERE name = 'order'" + conditions, 1);
     }
 
     private static void assertValue(String sql, long expected) {

@@ -2,7 +2,6 @@ package dev.bobbin.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +21,6 @@ class PartialSumTest {
     }
 
     @Test
-    @ExpectedFailure("wide-sum-fails-in-first-step")
     void decimalSumOverGroupingSetsFailsOnlyIfItsResultOverflows() {
         try (LocalEngine engine = LocalEngine.createWithTables(List.of())) {
             StatementOutcome outcome = engine.execute("""
@@ -30,7 +28,9 @@ class PartialSumTest {
                     FROM (VALUES (1, 1, 9), (1, 1, 9), (1, 2, -9), (1, 2, -9), (2, 1, -9), (2, 1, -9), (2, 2, 9), (2, 2, 9)) t(a, b, x),
                         LATERAL (VALUES x * DECIMAL '10000000000000000000000000000000000000') u(v)
                     GROUP BY GROUPING SETS (a, b)""");
-            assertThat(outcome.errorName()).isNotEqualTo("NUMERIC_VALUE_OUT_OF_RANGE");
+            assertThat(outcome.rows())
+                    .hasSize(4)
+                    .allMatch(row -> row.get(0).asString().equals("0"));
         }
     }
 

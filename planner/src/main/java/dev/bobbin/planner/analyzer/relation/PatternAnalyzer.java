@@ -19,6 +19,7 @@ import com.google.common.collect.Lists;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.functions.pattern.PatternFunctions;
 import dev.bobbin.functions.pattern.RowPattern;
 import dev.bobbin.plan.expression.Expression;
@@ -193,7 +194,9 @@ final class PatternAnalyzer {
                     SimpleType.BOOLEAN,
                     definition,
                     "The definition of a pattern variable");
-            if (expressions.dependsOnMatch() || !ExpressionProperties.isMovable(test)) {
+            if (expressions.dependsOnMatch()
+                    || !CallProperties.isDeterministic(test)
+                    || CallProperties.rejectsOrdinaryValues(test)) {
                 independentLabels.remove(Integer.valueOf(label));
             }
             condition = createIf(createCall(node, Operators.EQUAL, currentLabel, createBigint(label)), test, condition);

@@ -1,0 +1,201 @@
+package dev.bobbin.conformance.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.cli.embedded.LocalQueryRunner;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.plan.stage.PlanningLimits;
+import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.testing.sql.LocalEngine;
+import dev.bobbin.testing.sql.StatementOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Shows that a row raises an error exactly if nothing drops it. Each query has an expression that equals the column {@code v} in
+ * the valid rows and fails in the others. With a guard that drops those, it must return what it returns for the column. With a
+ * guard that keeps them, it must fail. {@code -Dfuzz.first=SEED} and {@code -Dfuzz.count=N} choose the cases.
+ */
+class DeferredErrorFuzzTest {
+    /** The rows of kind 0 are invalid. A third of the values are 1, and some values and kinds are null. Each order occurs twice. */
+    private static final Catalogs CATALOGS = Catalogs.of(Map.of(
+            "memory",
+            new MisleadingCatalog(LocalEngine.createCatalog(List.of(
+                    """
+            CREATE TABLE refs AS SELECT id, kind, v, id % 5 AS g, IF(kind = 0, 'n/a%', CAST(v AS varchar)) AS text, IF(kind = 0, 0, 1) AS divisor,
+                IF(kind = 0, 5000000000000000000, v) AS amount, IF(id < 3000, 9, -9) * DECIMAL '10000000000000000000000000000000000000' + v AS wide
+            FROM (SELECT id, nullif(id % 19, 18) AS kind, CASE WHEN id % 3 = 0 THEN 1 WHEN id % 10 > 0 THEN id % 200 END AS v
+                FROM UNNEST(sequence(0, 5999)) u(id))""",
+                    "CREATE TABLE kinds AS SELECT kind, kind > 0 AS valid FROM UNNEST(sequence(0, 15)) u(kind)",
+                    """
+            CREATE TABLE orders AS SELECT nullif(n % 150, 7) AS id, n % 4 AS g, n AS price, CAST(nullif(n % 150, 7) AS varchar) AS code
+            FROM UNNEST(sequence(0, 299)) u(n)""")))));
+
+    private static final List<String> VALUES = List.of(
+            "CAST(r.text AS bigint)",
+            "(r.v / r.divisor)",
+            "(r.amount * 2 / 2)",
+            "CAST(CAST(r.amount AS integer) AS bigint)",
+            "TRY_CAST(url_decode(r.text) AS bigint)",
+            "element_at(ARRAY[r.v], r.divisor)");
+
+    private static final List<String> CONDITIONS = List.of(
+            "VALUE > 20",
+            "VALUE BETWEEN 1 AND 90",
+            "(VALUE < 50 OR r.g = 2)",
+            "NOT (VALUE = 1 AND r.g > 0)",
+            "VALUE IS NULL",
+            "VALUE IN (1, 5, r.g)");
+
+    private static final String KINDS = "JOIN kinds k ON k.kind = r.kind AND GUARD";
+    private static final String PER_KIND = "FROM refs r WHERE r.kind = k.kind";
+
+    private static final List<String> QUERIES = List.of(
+            "SELECT count(*), sum(r.id) FROM refs r " + KINDS + " WHERE CONDITION AND CONDITION",
+            "SELECT count(*) FROM refs r WHERE CONDITION AND r.kind IN (SELECT kind FROM kinds k WHERE GUARD)",
+            "SELECT count(*) FROM refs r WHERE CONDITION AND NOT EXISTS (SELECT 1 FROM kinds k WHERE k.kind = r.kind AND NOT GUARD)",
+            "SELECT count(*) FROM refs r LEFT JOIN kinds k ON k.kind = r.kind WHERE CONDITION AND coalesce(GUARD, true)",
+            "SELECT count(*) FROM refs r, kinds k WHERE CONDITION AND k.kind = r.kind AND 10 / IF(GUARD, 1, 20 + r.g) > 0",
+            "SELECT count(*) FROM (TABLE refs UNION ALL SELECT * FROM refs WHERE g = 1) r " + KINDS
+                    + " WHERE CONDITION",
+            "SELECT count(*) FROM (SELECT DISTINCT kind, v, g, text, divisor, amount FROM refs) r " + KINDS
+                    + " WHERE CONDITION",
+            "SELECT k.valid, sum(VALUE), max(VALUE) FROM refs r " + KINDS + " GROUP BY 1",
+            "SELECT VALUE % 3, count(*), avg(r.id) FROM refs r " + KINDS + " WHERE CONDITION GROUP BY 1",
+            "SELECT r.g, k.valid, sum(VALUE) FROM refs r " + KINDS
+                    + " GROUP BY ROLLUP (r.g, k.valid) HAVING sum(VALUE) > 9",
+            "SELECT sum(price) FROM refs r JOIN orders o ON o.id = VALUE " + KINDS,
+            "SELECT sum(price) FROM refs r JOIN orders o ON o.id = VALUE AND o.g = r.g " + KINDS,
+            "SELECT sum(price) FROM refs r JOIN orders o ON CAST(o.code AS bigint) = VALUE " + KINDS
+                    + " WHERE CONDITION",
+            "SELECT sum(p.price) FROM refs r JOIN orders o ON o.id = VALUE JOIN orders p ON p.price = o.id " + KINDS,
+            "SELECT sum(o.price + p.id) FROM refs r JOIN orders o ON o.id = VALUE JOIN orders p ON p.price = VALUE "
+                    + KINDS,
+            "SELECT sum(price) FROM refs r JOIN orders o ON o.id = VALUE " + KINDS + " AND k.kind % 4 = o.g",
+            "SELECT sum(price) FROM refs r JOIN orders o ON o.price < 9 AND o.id > VALUE " + KINDS,
+            "SELECT count(*), count(k.kind) FROM refs r ANY_JOIN kinds k ON k.kind = r.kind AND k.kind % 3 = VALUE AND GUARD",
+            "SELECT count(*), count(k.kind) FROM refs r ANY_JOIN kinds k ON CONDITION AND k.kind = r.kind AND GUARD",
+            "SELECT count(*), count(k.kind) FROM refs r ANY_JOIN kinds k ON k.kind <= r.kind AND k.kind = VALUE AND GUARD",
+            "SELECT count(*), count(k.kind) FROM refs r ANY_JOIN kinds k ON k.kind * 2 = r.kind * 2 AND k.kind % 3 = VALUE AND GUARD",
+            "SELECT count(*), count(k.kind) FROM refs r ANY_JOIN kinds k ON k.kind / (k.kind + 1) = r.g / (r.g + 1) AND k.kind BETWEEN r.kind AND r.kind AND k.kind % 3 = VALUE AND GUARD",
+            "SELECT count(*) FROM kinds k LEFT JOIN refs r ON CONDITION AND k.kind = r.kind WHERE GUARD AND r.kind IS NULL",
+            "SELECT kind FROM kinds k WHERE GUARD AND NOT EXISTS (SELECT 1 " + PER_KIND + " AND VALUE > 198)",
+            "SELECT kind, price FROM kinds k JOIN orders o ON o.id = kind WHERE GUARD AND EXISTS (SELECT 1 " + PER_KIND
+                    + " AND VALUE > 198)",
+            "SELECT kind, kind + 20 IN (SELECT VALUE " + PER_KIND + ") FROM kinds k WHERE GUARD",
+            "SELECT kind FROM kinds k WHERE GUARD AND kind + 20 IN (SELECT VALUE " + PER_KIND + ")",
+            "SELECT kind, (SELECT count(*) " + PER_KIND + " AND CONDITION) FROM kinds k WHERE GUARD",
+            "SELECT kind, (SELECT count(DISTINCT VALUE) FROM refs r WHERE r.kind >= k.kind) FROM kinds k WHERE GUARD",
+            "SELECT kind FROM kinds k WHERE GUARD AND kind = (SELECT min(VALUE) " + PER_KIND + ")",
+            "SELECT kind, (SELECT VALUE " + PER_KIND + " AND CONDITION ORDER BY 1 LIMIT 1) FROM kinds k WHERE GUARD",
+            "SELECT kind, x, n FROM (SELECT * FROM kinds k WHERE GUARD) k, LATERAL (SELECT VALUE x, sum(g) n "
+                    + PER_KIND + " GROUP BY 1 HAVING count(*) > 2)",
+            "SELECT kind, (SELECT sum(x) FROM refs r, UNNEST(ARRAY[VALUE, 1]) u(x) WHERE r.kind = k.kind) FROM kinds k WHERE GUARD",
+            "SELECT kind, (SELECT count(*) " + PER_KIND
+                    + " AND VALUE IN (SELECT id FROM orders)) FROM kinds k WHERE GUARD",
+            "SELECT kind, (SELECT count(*) " + PER_KIND
+                    + " AND VALUE NOT IN (SELECT g FROM orders)) FROM kinds k WHERE GUARD",
+            "SELECT kind, (SELECT count(*) " + PER_KIND
+                    + " AND EXISTS (SELECT 1 FROM orders o WHERE o.id = r.g AND o.price > VALUE)) FROM kinds k WHERE GUARD",
+            "SELECT kind, (SELECT count(o.id) FROM refs r ANY_JOIN orders o ON o.id = VALUE WHERE r.kind = k.kind) FROM kinds k WHERE GUARD",
+            "SELECT sum((SELECT count(*) FROM orders o WHERE o.id < VALUE)) FROM refs r " + KINDS,
+            "SELECT count(*) FROM refs r " + KINDS + " WHERE VALUE IN (SELECT id FROM orders)",
+            "SELECT count(*) FROM refs r JOIN orders o ON o.id = VALUE " + KINDS
+                    + " WHERE 0 < (SELECT count(*) FROM kinds x WHERE x.kind BETWEEN r.g AND o.g)");
+
+    /** The halves of each group cancel each other, apart from {@code v}. */
+    private static final List<String> SUMS = List.of(
+            "SELECT sum(VALUE), avg(VALUE) FROM refs",
+            "SELECT g, v, sum(VALUE) FROM refs GROUP BY ROLLUP (g, v)",
+            "SELECT a, b, sum(VALUE) FROM (SELECT *, id % 2 a, (id + id / 3000) % 2 b FROM refs WHERE v = 1 AND id % 3 = 0) GROUP BY GROUPING SETS (a, b, ())",
+            "SELECT g, sum(VALUE), count(DISTINCT id / 100), count(DISTINCT kind) FROM refs GROUP BY ROLLUP (g)",
+            "SELECT sum(VALUE) FILTER (WHERE g > 1), count(DISTINCT id / 100) FROM refs",
+            "SELECT r.g, sum(VALUE) FROM (SELECT DISTINCT *, id / 1000 part FROM refs) r ANY_JOIN kinds k ON k.kind = part GROUP BY 1",
+            "SELECT DISTINCT g, sum(VALUE) OVER (PARTITION BY g), sum(VALUE) OVER (ORDER BY g), avg(VALUE) OVER () FROM refs",
+            "SELECT (SELECT sum(VALUE) FROM refs r WHERE IF(g > 0, g, id / 3000 * 5) = k.kind) FROM kinds k WHERE valid AND kind / 5 = IF(valid, 0)");
+
+    private static final List<Map<String, String>> SESSION_PROPERTIES = List.of(
+            Map.of(),
+            Map.of("max_task_input_size", "8kB"),
+            Map.of("max_task_input_size", "8kB", "join_distribution_type", "PARTITIONED"));
+
+    static LongStream listSeeds() {
+        long first = Long.getLong("fuzz.first", 0);
+        return LongStream.range(first, first + Long.getLong("fuzz.count", 2L * QUERIES.size()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void rowRaisesItsErrorOnlyIfNothingDropsIt(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        String template = chooseJoin(QUERIES.get((int) (seed % QUERIES.size())), random)
+                .replaceFirst("CONDITION", chooseElement(CONDITIONS, random))
+                .replace("CONDITION", chooseElement(CONDITIONS, random));
+        String sql = template.replace("VALUE", chooseElement(VALUES, random));
+
+        assertSameRows(
+                sql.replace("GUARD", "k.valid"),
+                template.replace("GUARD", "k.valid").replace("VALUE", "r.v"),
+                seed);
+        String unguarded = sql.replace("GUARD", "(k.valid IS NOT NULL)");
+        StatementOutcome outcome = executeQuery(unguarded, seed);
+        assertThat(outcome.errorName())
+                .as("%s %s", unguarded, outcome.errorMessage())
+                .isIn(
+                        "INVALID_CAST_ARGUMENT",
+                        "DIVISION_BY_ZERO",
+                        "NUMERIC_VALUE_OUT_OF_RANGE",
+                        "INVALID_FUNCTION_ARGUMENT");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void sumOverflowsOnlyInItsResult(long seed) {
+        String template = chooseJoin(SUMS.get((int) (seed % SUMS.size())), new SplittableRandom(seed));
+        assertSameRows(template.replace("VALUE", "wide"), template.replace("VALUE", "CAST(v AS decimal(9))"), seed);
+    }
+
+    private static void assertSameRows(String sql, String referenceSql, long seed) {
+        StatementOutcome outcome = executeQuery(sql, seed);
+        assertThat(outcome.errorName()).as("%s %s", sql, outcome.errorMessage()).isNull();
+        assertThat(outcome.rows())
+                .as(sql)
+                .containsExactlyInAnyOrderElementsOf(
+                        executeQuery(referenceSql, ~seed).rows());
+    }
+
+    private static StatementOutcome executeQuery(String sql, long seed) {
+        SplittableRandom random = new SplittableRandom(seed).split();
+        Session session = new Session(
+                LocalEngine.USER,
+                null,
+                "memory",
+                "default",
+                "UTC",
+                "en-US",
+                chooseElement(SESSION_PROPERTIES, random),
+                Map.of(),
+                null,
+                List.of(),
+                List.of(),
+                0,
+                random.nextLong());
+        PlanningLimits limits = new PlanningLimits(8, 2, random.nextInt(4) == 0 ? 128 << 10 : 64 << 20, 128 << 20);
+        try (LocalEngine engine = new LocalEngine(new LocalQueryRunner(CATALOGS, limits), "memory", "default")) {
+            return engine.execute(sql, session);
+        }
+    }
+
+    private static String chooseJoin(String template, SplittableRandom random) {
+        return template.replace(
+                "ANY_JOIN", chooseElement(List.of("JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"), random));
+    }
+
+    private static <T> T chooseElement(List<T> elements, SplittableRandom random) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

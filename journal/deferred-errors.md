@@ -1,0 +1,58 @@
+# Errors of rows that a plan drops
+
+## The problem
+
+A plan evaluates conditions, join keys and aggregate arguments earlier than the query states them, and so on more rows. A dozen entries
+in `bugs/` each forbade one such move for one list of functions, and most cost a plan: a lost hash key, a copied outer query, a condition
+that ran last. Seven expected failures remained, among them every overflow.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add arithmetic to the functions that do not move | Tried earlier ([overflow-before-join](bugs/overflow-before-join.md)). Range joins lose their bounds, and keys become filters |
+| Run the fast plan, and plan again without the moves after an error | Not built. It needs a second, correct planner, and a restart of a query that may have returned rows |
+| Let the hash join treat a failed key as a wildcard | Not built. Exchanges, spilling, runtime filters and the division of hot keys would each have to replicate those rows |
+| Let every pass move conditions freely, and defer the errors in one last pass | Chosen |
+
+## The design
+
+`ErrorDeferral` knows for each node whether an operator above can still drop its rows.
+
+- A failing condition keeps its row (`$true_or_error`), and is evaluated again above the last such operator.
+- Where its columns do not get that far, the row carries the error as text. A group has the least error of its rows. Columns that depend
+  on a failed value are undefined, and no condition on them drops the row.
+- An error crosses an aggregation, a window or the right input of an outer join only if decorrelation, eager aggregation or push-down
+  marked its expression (`Speculation`). Otherwise every `row_number() = 1` would lose its rank limit to an error column.
+- The domain of a correlation copies the outer query. Its errors are ignored, since the original raises them. An exact domain is needed
+  only for `fail` and random calls.
+- A row whose key fails cannot be hashed. If it is on the larger side and the key is the only condition, a left join preserves it.
+  Otherwise a second join pairs the failing rows by the other conjuncts. `a = b + 1` needs neither, as an overflow equals no value.
+
+This replaced `ConjunctSequence`, the guard copies of `ConjunctOrder`, and the rules of push-down and of domains. `needsGuard` remains as
+an estimate: a key that divides or parses is expected to fail for many rows, so it still waits for the joins that drop them.
+
+A sum is split the same way. `$sum_state` cannot overflow, and the range check runs on the groups that reach a result. The state of
+decimals beyond 19 digits is the row that partial aggregation already exchanged.
+
+## Measurements
+
+Milliseconds at scale 1, from Parquet, in one process on 4 cores of a busy machine. Each figure is the best of a series of runs.
+
+| Step | Query | Before | After |
+|---|---|---|---|
+| One error column for each aggregate argument | TPC-DS 99 | 42 | 79 |
+| `min` skips a constant null | TPC-DS 99 | 35, 34 | 52, 45 |
+| Failing rows are found by splitting the batch | A cast fails for half of `orders` | 164 | 616 |
+| Kernels report their failing rows | The same | 118, 128 | 145, 142 |
+
+## Wrong guesses and limits
+
+- The second evaluation was first the condition itself. The estimator applied its selectivity twice (15,038 rows for 45,114 in TPC-DS 72).
+- Second joins copy both inputs, which is exponential in a series of joins. Beyond 100 added nodes, a failing key beside another becomes
+  a filter, an inner join preserves its failing rows, and the other joins raise their errors at once.
+- A failing row on the smaller side of a join without another key is paired with every row of the larger side. Many such rows can
+  exhaust a limit before their error is raised. Preserving them instead would cost every such join its broadcast.
+- The estimate of an inner join that became a left join is that of the left join.
+- Deferral is no security boundary: `fail`, size limits and time still depend on dropped rows. Rows that a user must not see need a
+  `BarrierNode` ([view barriers](view-barriers-and-random-calls.md)), which admits no expression that can fail.

@@ -1,0 +1,253 @@
+package dev.bobbin.planner.deferral;
+
+import com.google.common.collect.Lists;
+import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.planner.analyzed.ExpressionRewriter;
+import dev.bobbin.planner.cost.Estimator;
+import dev.bobbin.planner.expression.Evaluator;
+import dev.bobbin.planner.logical.AggregateNames;
+import dev.bobbin.planner.logical.AggregateNode;
+import dev.bobbin.planner.logical.Aggregation;
+import dev.bobbin.planner.logical.Assignment;
+import dev.bobbin.planner.logical.BarrierNode;
+import dev.bobbin.planner.logical.Calls;
+import dev.bobbin.planner.logical.ColumnAllocator;
+import dev.bobbin.planner.logical.Columns;
+import dev.bobbin.planner.logical.ComputeBuilder;
+import dev.bobbin.planner.logical.ComputeNode;
+import dev.bobbin.planner.logical.Equality;
+import dev.bobbin.planner.logical.ExpandNode;
+import dev.bobbin.planner.logical.FilterNode;
+import dev.bobbin.planner.logical.JoinKind;
+import dev.bobbin.planner.logical.JoinNode;
+import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.SharedNode;
+import dev.bobbin.planner.logical.SingleInputNode;
+import dev.bobbin.planner.logical.SortLimitNode;
+import dev.bobbin.planner.logical.Speculation;
+import dev.bobbin.planner.logical.UnionNode;
+import dev.bobbin.planner.logical.UnnestNode;
+import dev.bobbin.planner.logical.ValuesNode;
+import dev.bobbin.planner.logical.WindowInvocation;
+import dev.bobbin.planner.logical.WindowNode;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The last logical pass, which lets all others move a condition without regard to its errors. Where a row can still be dropped
+ * above, a failing condition keeps it, and the error is raised only if the row remains. See journal/deferred-errors.md.
+ */
+public final class ErrorDeferral {
+    private final ColumnAllocator allocator;
+    private final Estimator estimator;
+    private final Evaluator evaluator;
+
+    public ErrorDeferral(ColumnAllocator allocator, Estimator estimator, Evaluator evaluator) {
+        this.allocator = allocator;
+        this.estimator = estimator;
+        this.evaluator = evaluator;
+    }
+
+    public LogicalNode rewrite(LogicalNode root) {
+        return Speculation.removeMarks(rewrite(root, DeferralScope.NONE).node());
+    }
+
+    private PendingRows rewrite(LogicalNode node, DeferralScope scope) {
+        ThreadControl.yieldIfNeeded();
+        PendingRows rows = switch (node) {
+            case ScanNode _, SharedNode _, ValuesNode _ -> new PendingRows(node);
+            case FilterNode filter -> {
+                PendingRows input = rewrite(filter.input(), DeferralScope.ALL);
+                yield input.applyCondition(
+                        filter.conjuncts(), scope, conjuncts -> FilterNode.create(input.node(), conjuncts));
+            }
+            case ComputeNode compute -> rewriteCompute(compute, scope);
+            case BarrierNode barrier -> passRows(barrier, DeferralScope.NONE);
+            case SortLimitNode limit -> passRows(limit, limit.dropsRows() ? DeferralScope.NONE : scope);
+            case ExpandNode expand -> rewriteExpand(expand, scope);
+            case UnnestNode unnest -> rewriteUnnest(unnest, scope);
+            case AggregateNode aggregate ->
+                rewriteGroups(
+                        aggregate,
+                        scope,
+                        added -> new AggregateNode(
+                                aggregate.input(), aggregate.keys(), Columns.concat(aggregate.aggregations(), added)));
+            case WindowNode window ->
+                rewriteGroups(
+                        window,
+                        scope,
+                        added -> new WindowNode(
+                                window.input(),
+                                window.partitionKeys(),
+                                window.orderKeys(),
+                                Columns.concat(
+                                        window.functions(),
+                                        Lists.transform(added, WindowInvocation::createOverPartition))));
+            case UnionNode union -> rewriteUnion(union, scope);
+            case JoinNode join -> rewriteJoin(join, scope);
+        };
+        return rows.raiseErrors(scope);
+    }
+
+    private PendingRows passRows(SingleInputNode node, DeferralScope scope) {
+        PendingRows input = rewrite(node.input(), scope);
+        return input.withNode(node.withInput(input.node()));
+    }
+
+    /** A failing operand with which several definitions start is computed first, so that they share its value and its error. */
+    private PendingRows rewriteCompute(ComputeNode compute, DeferralScope scope) {
+        Predicate<Expression> isDeferred = value -> scope.enterBlock().includes(Speculation.of(value));
+        Map<Expression, Assignment> operands = new LinkedHashMap<>();
+        List<Assignment> assignments = new ArrayList<>();
+        for (Assignment assignment : compute.assignments()) {
+            Expression value = assignment.expression();
+            assignments.add(Speculation.findLeadingMark(value)
+                    .filter(isDeferred)
+                    .map(mark ->
+                            operands.computeIfAbsent(mark, _ -> new Assignment(allocator.allocate(mark.type()), mark)))
+                    .map(operand -> new Assignment(
+                            assignment.output(),
+                            ExpressionRewriter.rewrite(
+                                    value, part -> part.equals(operand.expression()) ? operand.output() : null)))
+                    .orElse(assignment));
+        }
+        return rewrite(compute.input(), scope)
+                .computeColumns(List.copyOf(operands.values()), isDeferred, allocator)
+                .computeColumns(assignments, isDeferred, allocator);
+    }
+
+    private PendingRows rewriteExpand(ExpandNode expand, DeferralScope scope) {
+        PendingRows rows = passRows(expand, scope);
+        for (List<Expression> projection : expand.projections()) {
+            for (int index = 0; index < projection.size(); index++) {
+                rows = rows.addDependency(
+                        List.of(projection.get(index)),
+                        List.of(expand.addedColumns().get(index)));
+            }
+        }
+        return rows;
+    }
+
+    /** A row whose collection is undefined stays, as in an outer UNNEST. */
+    private PendingRows rewriteUnnest(UnnestNode unnest, DeferralScope scope) {
+        PendingRows input = rewrite(unnest.input(), scope).addDependency(unnest.collections(), unnest.addedColumns());
+        List<ErrorColumn> errors = input.findErrors(unnest.collections());
+        if (errors.isEmpty() || unnest.outer()) {
+            return input.withNode(unnest.withInput(input.node()));
+        }
+        List<ColumnReference> added = unnest.withOrdinality()
+                ? unnest.addedColumns()
+                : Columns.concat(unnest.addedColumns(), List.of(allocator.allocate(SimpleType.BIGINT)));
+        return input.withNode(new FilterNode(
+                new UnnestNode(input.node(), unnest.collections(), added, true, true),
+                List.of(Calls.or(List.of(Calls.not(Calls.isNull(added.getLast())), ErrorColumn.testAny(errors))))));
+    }
+
+    /** A group or a partition has the least error of its rows, and its results are then undefined. */
+    private PendingRows rewriteGroups(
+            SingleInputNode node, DeferralScope scope, Function<List<Aggregation>, SingleInputNode> addCalls) {
+        PendingRows input = rewrite(node.input(), scope.enterBlock()).storeErrors(allocator);
+        List<Aggregation> calls = new ArrayList<>();
+        List<ErrorColumn> errors = new ArrayList<>();
+        for (ErrorColumn error :
+                input.errors().stream().filter(ErrorColumn::isChecked).toList()) {
+            ColumnReference least = allocator.allocate(VarcharType.VARCHAR);
+            calls.add(new Aggregation(least, AggregateNames.MIN, List.of(error.column())));
+            BitSet resultIds =
+                    Columns.subtract(node.getOutputIds(), node.input().getOutputIds());
+            errors.add(new ErrorColumn(least, Columns.union(error.undefinedIds(), resultIds), error.speculation()));
+        }
+        return new PendingRows(addCalls.apply(calls).withInput(input.node()), List.of(), errors);
+    }
+
+    /** The branches share one column for the errors that leave the same outputs undefined. */
+    private PendingRows rewriteUnion(UnionNode union, DeferralScope scope) {
+        record Kind(BitSet undefinedIds, Speculation speculation) {}
+        Map<Kind, ErrorColumn> errors = new LinkedHashMap<>();
+        List<LogicalNode> inputs = new ArrayList<>();
+        List<Map<ErrorColumn, Expression>> sourcesByBranch = new ArrayList<>();
+        for (LogicalRelation branch : union.branches()) {
+            PendingRows rows = rewrite(branch.node(), scope).storeErrors(allocator);
+            for (int index = 0; index < union.outputs().size(); index++) {
+                rows = rows.addDependency(
+                        List.of(branch.columns().get(index)),
+                        List.of(union.outputs().get(index)));
+            }
+            Map<ErrorColumn, Expression> sources = new HashMap<>();
+            for (ErrorColumn error : rows.errors()) {
+                ErrorColumn output = errors.computeIfAbsent(
+                        new Kind(Columns.intersect(error.undefinedIds(), union.getOutputIds()), error.speculation()),
+                        kind -> new ErrorColumn(
+                                allocator.allocate(VarcharType.VARCHAR), kind.undefinedIds(), kind.speculation()));
+                sources.merge(output, error.column(), Calls::coalesce);
+            }
+            inputs.add(rows.node());
+            sourcesByBranch.add(sources);
+        }
+        List<ErrorColumn> added = List.copyOf(errors.values());
+        List<LogicalRelation> branches = new ArrayList<>();
+        for (Map<ErrorColumn, Expression> sources : sourcesByBranch) {
+            int index = branches.size();
+            ComputeBuilder compute = new ComputeBuilder(allocator, inputs.get(index));
+            List<ColumnReference> columns = compute.addAll(
+                    Lists.transform(added, error -> sources.getOrDefault(error, Calls.nullOf(VarcharType.VARCHAR))));
+            branches.add(new LogicalRelation(
+                    compute.build(), Columns.concat(union.branches().get(index).columns(), columns)));
+        }
+        return new PendingRows(
+                new UnionNode(branches, Columns.concat(union.outputs(), Lists.transform(added, ErrorColumn::column))),
+                List.of(),
+                added);
+    }
+
+    private PendingRows rewriteJoin(JoinNode original, DeferralScope scope) {
+        JoinNode join = OverflowingKeys.catchOverflows(computeMarkOperand(original), scope, evaluator);
+        DeferralScope leftScope = switch (join.kind()) {
+            case INNER, SEMI, ANTI -> DeferralScope.ALL;
+            case LEFT, MARK -> scope;
+            case FULL -> scope.enterBlock();
+        };
+        DeferralScope rightScope = switch (join.kind()) {
+            case INNER, FULL -> leftScope;
+            case LEFT, SEMI, ANTI, MARK -> DeferralScope.SPECULATIVE;
+        };
+        PendingRows left = rewrite(join.left(), leftScope);
+        PendingRows right = rewrite(join.right(), rightScope);
+        return new JoinDeferral(
+                        join,
+                        join.kind() == JoinKind.FULL ? left.storeErrors(allocator) : left,
+                        join.kind() == JoinKind.INNER ? right : right.storeErrors(allocator),
+                        scope,
+                        allocator,
+                        estimator)
+                .build();
+    }
+
+    private JoinNode computeMarkOperand(JoinNode join) {
+        JoinNode.Mark mark = join.mark();
+        if (mark == null || mark.comparison() == null) {
+            return join;
+        }
+        ComputeBuilder compute = new ComputeBuilder(allocator, join.left());
+        Equality comparison = new Equality(
+                compute.add(mark.comparison().left()), mark.comparison().right(), false);
+        return new JoinNode(
+                join.kind(),
+                compute.build(),
+                join.right(),
+                join.conjuncts(),
+                new JoinNode.Mark(mark.output(), comparison));
+    }
+}
