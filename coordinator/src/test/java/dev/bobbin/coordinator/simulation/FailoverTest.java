@@ -51,13 +51,8 @@ class FailoverTest {
         cluster.log.getLeader().crash(true);
         cluster.events.runFor(5000);
 
-        CompletableFuture<?> firstPoll = cluster.getLeaderRequests().start(client.queryId, 1000);
-        CompletableFuture<?> secondPoll = cluster.getLeaderRequests().start(client.queryId, 1000);
-        // The restart of the client timeout takes one log entry.
-        cluster.events.runFor(50);
-
-        assertThat(firstPoll).isCompleted();
-        assertThat(secondPoll).isNotDone();
+        assertThat(cluster.getLeaderRequests().start(client.queryId, 1000)).isCompleted();
+        assertThat(cluster.getLeaderRequests().start(client.queryId, 1000)).isNotDone();
     }
 
     @Test
@@ -270,6 +265,24 @@ class FailoverTest {
 
         assertThat(response).isCompleted();
         assertThat(cluster.getDetails(client).status().failure()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {12_000, 52_000, 58_000, 70_000})
+    void requestAfterAShortPauseKeepsTheWholeClientTimeoutIfItsLeaderCrashes(long pauseMillis) {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS));
+        cluster.events.runFor(2000);
+        client.stopped = true;
+        cluster.events.runFor(pauseMillis);
+        CompletableFuture<?> response = cluster.getLeaderRequests().touch(client.queryId);
+        cluster.events.runUntil("the response", 1000, response::isDone);
+        cluster.log.getLeader().crash(true);
+
+        cluster.events.runFor(299_000);
+        assertThat(cluster.getDetails(client).status().failure()).isNull();
+        cluster.events.runFor(10_000);
+        assertThat(cluster.getDetails(client).status().failure().name()).isEqualTo("ABANDONED_QUERY");
     }
 
     /** A gateway has answered the client's poll during the outage, and reports it afterward. */

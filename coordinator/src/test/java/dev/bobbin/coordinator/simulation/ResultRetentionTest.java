@@ -79,6 +79,40 @@ class ResultRetentionTest {
         assertThat(cluster.spoolNodes).allMatch(node -> node.usedBytes == 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 60000, 13000", "4, 20000, 3000"})
+    void outagesOfTheGatewaysDoNotCountAgainstTheRetention(int outageCount, long outageMillis, long contactMillis) {
+        options.properties.put("query.result-retention", "15s");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = runGatewayQuery(cluster);
+        for (int index = 0; index < outageCount; index++) {
+            cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = true);
+            cluster.events.runFor(outageMillis);
+            cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = false);
+            cluster.events.runFor(contactMillis);
+        }
+        assertThat(cluster.checker.state.findQuery(client.queryId)).isPresent();
+
+        cluster.events.runFor(10_000);
+        assertThat(cluster.checker.state.findQuery(client.queryId)).isEmpty();
+    }
+
+    @Test
+    void resultExpiresAlthoughNoGatewayReturns() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = runGatewayQuery(cluster);
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = true);
+        cluster.events.runFor(20 * 60_000 + 5000);
+
+        assertThat(cluster.checker.state.findQuery(client.queryId)).isEmpty();
+    }
+
+    private static SimulatedClient runGatewayQuery(SimulatedCluster cluster) {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10), Session.of("user", null, null, 0), 0L);
+        cluster.runUntilDone(client);
+        return client;
+    }
+
     @Test
     void userWhoReadsResultsOfSeveralTimesTheSpoolNeverWaits() {
         options.properties.remove("query.max-result-fraction");

@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.scheduler.capacity;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
+import dev.bobbin.coordinator.scheduler.term.GatewayOutages;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.Delivery;
@@ -31,8 +32,11 @@ public final class EndedQueries {
     /** The idle timeout of a result whose last page has been sent. */
     private static final long READ_RESULT_IDLE_MILLIS = 2 * 60_000;
 
-    /** @param resultBytes both replicas of the spooled result, or 0 once its release has been proposed */
-    private record Retention(Query query, long resultBytes, long lastRequestMillis) {}
+    /**
+     * @param resultBytes both replicas of the spooled result, or 0 once its release has been proposed
+     * @param earlierOutageMillis the value of {@link GatewayOutages#sumOutageMillis} at {@code lastRequestMillis}
+     */
+    private record Retention(Query query, long resultBytes, long lastRequestMillis, long earlierOutageMillis) {}
 
     private final LeaderContext context;
     private final SpoolManager spool;
@@ -49,14 +53,14 @@ public final class EndedQueries {
 
     /** Called when the query has ended, and when its result has been released. */
     public void onQueryChanged(Query query) {
-        retentions.putIfAbsent(query.getId(), new Retention(query, 0, context.getMillis()));
+        retentions.putIfAbsent(query.getId(), startRetention(query, 0));
         setResultBytes(query, ClusterState.REPLICA_COUNT * query.sumSavedBytes(StageState::isNeeded));
     }
 
     public void recordRequest(QueryId queryId) {
         Retention previous = retentions.get(queryId);
         if (previous != null) {
-            retentions.putLast(queryId, new Retention(previous.query(), previous.resultBytes(), context.getMillis()));
+            retentions.putLast(queryId, startRetention(previous.query(), previous.resultBytes()));
         }
     }
 
@@ -74,7 +78,7 @@ public final class EndedQueries {
             return !delivery.readerIds().isEmpty() || query.isDetached();
         }
         return !delivery.readerIds().isEmpty()
-                && context.getMillis() - retention.lastRequestMillis() < READ_RESULT_IDLE_MILLIS;
+                && getIdleMillis(retention) < READ_RESULT_IDLE_MILLIS;
     }
 
     /** Called when clients could not reach this leader until now. */
@@ -85,7 +89,7 @@ public final class EndedQueries {
     public void expireQueries() {
         for (Retention retention : listIdle(context.getSettings().resultRetentionMillis())) {
             Query query = retention.query();
-            long idleMillis = context.getMillis() - retention.lastRequestMillis();
+            long idleMillis = getIdleMillis(retention);
             boolean retained =
                     query.isDetached() && idleMillis < context.getSettings().detachedResultRetentionMillis();
             if (query.canExpire() && !retained) {
@@ -138,7 +142,7 @@ public final class EndedQueries {
         long freedBytes = 0;
         for (Retention retention : listIdle(READ_RESULT_IDLE_MILLIS)) {
             Query query = retention.query();
-            long idleMillis = context.getMillis() - retention.lastRequestMillis();
+            long idleMillis = getIdleMillis(retention);
             if (freedBytes < neededBytes
                     && retention.resultBytes() > 0
                     && (query.getDelivery().fullyRead()
@@ -156,10 +160,23 @@ public final class EndedQueries {
         return freedBytes;
     }
 
+    private Retention startRetention(Query query, long resultBytes) {
+        return new Retention(query, resultBytes, context.getMillis(), context.getGatewayOutages().sumOutageMillis());
+    }
+
+    /** Returns the time since the query's last request in which its client could have sent another. */
+    private long getIdleMillis(Retention retention) {
+        long outageMillis = retention.query().getRegistration().gatewayWaitMillis() == null
+                ? 0
+                : context.getGatewayOutages().sumOutageMillis() - retention.earlierOutageMillis();
+        return context.getMillis() - retention.lastRequestMillis() - Math.min(outageMillis, GatewayOutages.MAX_DELAY_MILLIS);
+    }
+
     private List<Retention> listIdle(long minIdleMillis) {
         long limitMillis = context.getMillis() - minIdleMillis;
         return retentions.values().stream()
                 .takeWhile(retention -> retention.lastRequestMillis() <= limitMillis)
+                .filter(retention -> getIdleMillis(retention) >= minIdleMillis)
                 .toList();
     }
 
@@ -168,7 +185,7 @@ public final class EndedQueries {
             QueryOwner owner = QueryOwner.of(query);
             resultBytesByOwner.merge(owner, resultBytes - previous.resultBytes(), Long::sum);
             resultBytesByOwner.remove(owner, 0L);
-            return new Retention(query, resultBytes, previous.lastRequestMillis());
+            return new Retention(query, resultBytes, previous.lastRequestMillis(), previous.earlierOutageMillis());
         });
     }
 

@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.scheduler.query;
 
 import dev.bobbin.coordinator.CoordinatorErrorCode;
+import dev.bobbin.coordinator.scheduler.term.GatewayOutages;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.LogRecord.ClientIdle;
 import dev.bobbin.coordinator.state.Query;
@@ -18,12 +19,6 @@ public final class QueryDeadlines {
     /** A client has this long to reach a new leader. All failovers together extend its timeout by at most this much. */
     private static final long MAX_GRACE_MILLIS = 60_000;
 
-    /** A longer interval between two gateway probes is an outage, in which a gateway may have answered polls itself. */
-    private static final long MIN_GATEWAY_OUTAGE_MILLIS = 1500;
-
-    /** The default of {@code gateway.failover-timeout}, after which a gateway answers polls with an error. */
-    private static final long MAX_GATEWAY_OUTAGE_MILLIS = 5 * 60_000;
-
     /** After an outage, the gateways have this long to report the polls that they have answered. */
     private static final long GATEWAY_REPORT_MILLIS = 10_000;
 
@@ -31,13 +26,11 @@ public final class QueryDeadlines {
     private final LiveQueries queries;
     private long lastAvailableMillis;
     private long reachableSinceMillis;
-    private long lastGatewayProbeMillis;
     private long gatewayReportDeadlineMillis = Long.MIN_VALUE;
 
     public QueryDeadlines(LeaderContext context, LiveQueries queries) {
         this.context = context;
         this.queries = queries;
-        lastGatewayProbeMillis = context.getMillis();
         restartTimers();
     }
 
@@ -53,27 +46,35 @@ public final class QueryDeadlines {
         queries.getAll().forEach(run -> run.restartClientTimer(lastAvailableMillis));
     }
 
-    /** Restarts the query's client timeout. {@code onSaved} runs once the next leader cannot inherit the earlier idle time. */
+    /**
+     * Restarts the query's client timeout. {@code onSaved} runs once no later leader can abandon the query early, which needs the log
+     * only if that leader could inherit more idle time than its grace period.
+     */
     public void recordRequest(Query query, Runnable onSaved) {
         Optional<QueryRun> live = queries.find(query.getId());
-        // The second condition covers a first ClientIdle that is not applied yet.
-        boolean idleTimeLogged = live.isPresent()
-                && !query.isDetached()
-                && (query.getClientIdleMillis() > 0
-                        || context.getMillis() - live.get().getLastRequestMillis() >= IDLE_STEP_MILLIS);
+        // The second time covers a ClientIdle that is not applied yet.
+        long inheritableMillis = live.filter(_ -> !query.isDetached())
+                .map(run -> Math.max(query.getClientIdleMillis(), context.getMillis() - run.getLastRequestMillis()))
+                .orElse(0L);
         live.ifPresent(run -> run.recordRequest(context.getMillis()));
-        if (idleTimeLogged) {
-            context.getLog().append(new ClientIdle(query.getId(), 0), onSaved);
-        } else {
+        if (inheritableMillis < IDLE_STEP_MILLIS) {
             onSaved.run();
+        } else if (inheritableMillis + IDLE_STEP_MILLIS <= getGraceMillis()) {
+            context.getLog().append(new ClientIdle(query.getId(), 0));
+            onSaved.run();
+        } else {
+            context.getLog().append(new ClientIdle(query.getId(), 0), onSaved);
         }
     }
 
+    private long getGraceMillis() {
+        return Math.min(MAX_GRACE_MILLIS, context.getSettings().clientTimeoutMillis());
+    }
+
     public void recordGatewayProbe() {
-        if (context.getMillis() - lastGatewayProbeMillis > MIN_GATEWAY_OUTAGE_MILLIS) {
+        if (context.getGatewayOutages().recordProbe()) {
             gatewayReportDeadlineMillis = context.getMillis() + GATEWAY_REPORT_MILLIS;
         }
-        lastGatewayProbeMillis = context.getMillis();
     }
 
     /** @param unavailableReason why the cluster cannot run tasks, or null if it can */
@@ -107,9 +108,10 @@ public final class QueryDeadlines {
         long idleMillis = context.getMillis() - run.getLastRequestMillis();
         long timeoutMillis = context.getSettings().clientTimeoutMillis();
         long inheritedMillis = idleMillis - idleMillis % IDLE_STEP_MILLIS;
-        long graceMillis = Math.min(MAX_GRACE_MILLIS, timeoutMillis);
-        boolean inGracePeriod = context.getMillis() - reachableSinceMillis < graceMillis;
-        if (idleMillis - (inGracePeriod ? graceMillis : 0) >= timeoutMillis
+        boolean inGracePeriod = context.getMillis() - reachableSinceMillis < getGraceMillis();
+        // An earlier leader may have answered a request without logging it.
+        long uncertainMillis = Math.clamp(reachableSinceMillis - run.getLastRequestMillis(), 0, getGraceMillis());
+        if (idleMillis - (inGracePeriod ? getGraceMillis() : uncertainMillis) >= timeoutMillis
                 && !mayHaveUnreportedPoll(run.getState(), idleMillis - timeoutMillis)) {
             context.failQuery(
                     run.getId(),
@@ -122,10 +124,10 @@ public final class QueryDeadlines {
 
     /** Returns whether a gateway may still report a poll that it answered before the client timeout passed, {@code overdueMillis} ago. */
     private boolean mayHaveUnreportedPoll(Query query, long overdueMillis) {
-        long silentMillis = context.getMillis() - lastGatewayProbeMillis;
+        long silentMillis = context.getGatewayOutages().getSilentMillis();
         return query.getRegistration().gatewayWaitMillis() != null
-                && Math.max(silentMillis, overdueMillis) < MAX_GATEWAY_OUTAGE_MILLIS
-                && (silentMillis > Math.min(overdueMillis, MIN_GATEWAY_OUTAGE_MILLIS)
+                && Math.max(silentMillis, overdueMillis) < GatewayOutages.MAX_DELAY_MILLIS
+                && (silentMillis > Math.min(overdueMillis, GatewayOutages.MIN_OUTAGE_MILLIS)
                         || context.getMillis() < gatewayReportDeadlineMillis);
     }
 

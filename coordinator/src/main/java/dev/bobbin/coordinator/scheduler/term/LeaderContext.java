@@ -27,6 +27,7 @@ public final class LeaderContext {
     private final TermTimers timers;
     private final ClusterClock clock;
     private final LogWriter log;
+    private final GatewayOutages gatewayOutages;
     private final Runnable pass;
     private final Set<QueryId> failingQueryIds = new HashSet<>();
     private boolean active = true;
@@ -47,6 +48,7 @@ public final class LeaderContext {
         this.environment = environment;
         this.timers = new TermTimers(environment);
         this.clock = clock;
+        this.gatewayOutages = new GatewayOutages(environment::getMillis);
         this.pass = pass;
         this.log = new LogWriter(this, replicatedLog);
     }
@@ -77,6 +79,10 @@ public final class LeaderContext {
 
     public ClusterClock getClock() {
         return clock;
+    }
+
+    public GatewayOutages getGatewayOutages() {
+        return gatewayOutages;
     }
 
     public RandomGenerator getRandom() {
