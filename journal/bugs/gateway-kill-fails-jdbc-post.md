@@ -9,4 +9,4 @@
 - **Failed attempts:** None.
 - **Cost:** None.
 - **Test:** `KnownSubmissionIssuesTest`, an expected failure.
-  So is `CheckGatewayPromisesIT.noJdbcSubmissionIsLost`, whenever a kill interrupts a submission.
+  So is `CheckGatewayPromisesIT.noKillFailsAStockClient`, whenever a kill interrupts a submission.

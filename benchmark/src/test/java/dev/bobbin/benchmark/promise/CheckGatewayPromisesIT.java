@@ -15,10 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A short promise check that kills the only gateway, which has the embedded store and no proxy. */
 class CheckGatewayPromisesIT {
-    /** Consecutive kills can keep every request from renewing a result, so the retention exceeds the delay of 60 s that P4 allows. */
-    private static final String RETENTION_PROPERTY = "query.result-retention=65s";
-
-    private static final String LOST_SUBMISSION_PREFIX = "VIOLATION SUBMISSION ";
+    private static final String GATEWAY_KILL_PREFIX = "VIOLATION GATEWAY_KILL ";
 
     private static List<String> violations;
 
@@ -34,19 +31,19 @@ class CheckGatewayPromisesIT {
         String python = System.getProperty(ChildProcess.PYTHON_PROPERTY, "");
         arguments.add("--short-clients");
         arguments.addAll(python.isEmpty() ? List.of("jdbc") : List.of("jdbc,python", "--python", python));
-        arguments.addAll(List.of("--", "--workers", "2", "--worker-threads", "1", "--set", RETENTION_PROPERTY));
+        arguments.addAll(List.of("--", "--workers", "2", "--worker-threads", "1", "--set", "query.result-retention=15s"));
 
         violations = CheckPromisesIT.findViolations(arguments);
     }
 
     @Test
     @ExpectedFailure(value = "gateway-kill-fails-jdbc-post", isIntermittent = true)
-    void noJdbcSubmissionIsLost() {
-        assertThat(violations).noneMatch(violation -> violation.startsWith(LOST_SUBMISSION_PREFIX));
+    void noKillFailsAStockClient() {
+        assertThat(violations).noneMatch(violation -> violation.startsWith(GATEWAY_KILL_PREFIX));
     }
 
     @Test
     void theOtherPromisesHold() {
-        assertThat(violations).allMatch(violation -> violation.startsWith(LOST_SUBMISSION_PREFIX));
+        assertThat(violations).allMatch(violation -> violation.startsWith(GATEWAY_KILL_PREFIX));
     }
 }

@@ -8,6 +8,8 @@ import com.google.common.collect.TreeRangeSet;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.AttemptSummary;
 import dev.bobbin.coordinator.state.ClusterState;
+import dev.bobbin.coordinator.state.LogEntry;
+import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.coordinator.state.Task;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.spool.SpaceLimits;
@@ -60,7 +62,7 @@ final class FaultEvidence {
                         || fullDiskMillis.asRanges().stream()
                                 .anyMatch(
                                         range -> range.upperEndpoint() - range.lowerEndpoint() >= SPACE_TIMEOUT_MILLIS);
-            case "EXCEEDED_SPOOL_LIMIT" -> exceedsResultQuota(client.user);
+            case "EXCEEDED_SPOOL_LIMIT" -> exceedsResultQuota(client);
             default -> false;
         };
     }
@@ -89,11 +91,31 @@ final class FaultEvidence {
                         * (cluster.spoolNodes.size() - 1);
     }
 
-    private boolean exceedsResultQuota(String user) {
-        return sumOutputBytes(cluster.clients.stream()
-                        .filter(client -> client.user.equals(user) && !client.spec.changesCatalog())
-                        .map(client -> client.spec.getStages().getLast()))
-                > MAX_RESULT_FRACTION * cluster.options.spoolCapacityBytes * cluster.spoolNodes.size();
+    /** Replays the log, since only the results that the user held while the query was live count. */
+    private boolean exceedsResultQuota(SimulatedClient client) {
+        ClusterState state = new ClusterState();
+        long maxOtherBytes = 0;
+        for (LogEntry entry : cluster.log.entries) {
+            var _ = state.apply(entry);
+            if (state.findQuery(client.queryId).filter(query -> !query.hasEnded()).isPresent()) {
+                maxOtherBytes = Math.max(maxOtherBytes, sumOtherResultBytes(state, client));
+            }
+        }
+        return !client.spec.changesCatalog()
+                && maxOtherBytes + sumOutputBytes(Stream.of(client.spec.getStages().getLast()))
+                        > MAX_RESULT_FRACTION * cluster.options.spoolCapacityBytes * cluster.spoolNodes.size();
+    }
+
+    private long sumOtherResultBytes(ClusterState state, SimulatedClient client) {
+        return ClusterState.REPLICA_COUNT
+                * cluster.clients.stream()
+                        .filter(other -> other != client && other.queryId != null && other.user.equals(client.user) && !other.spec.changesCatalog())
+                        .flatMap(other -> state.findQuery(other.queryId).stream()
+                                .filter(query -> !query.hasFailed() && !query.getDelivery().released())
+                                .flatMap(query -> query.getStages().stream())
+                                .filter(stage -> stage.getId() == other.spec.getStages().getLast().id()))
+                        .mapToLong(StageState::getSavedBytes)
+                        .sum();
     }
 
     private static long sumOutputBytes(Stream<StageSpec> stages) {

@@ -24,9 +24,9 @@ public final class PromiseChecker {
      * What the operator's own faults or settings allow, beyond the faults in the history.
      *
      * @param replicaLoss whether both replicas of an object may be lost at any time
-     * @param truncatedResponses whether no proxy hides the truncated response of a killed gateway from the stock clients
+     * @param unproxiedGateways whether clients connect to the gateways directly. This excuses nothing, but selects {@link Promise#GATEWAY_KILL}
      */
-    public record Allowances(Set<String> errorNames, boolean replicaLoss, boolean truncatedResponses) {}
+    public record Allowances(Set<String> errorNames, boolean replicaLoss, boolean unproxiedGateways) {}
 
     private final History history;
     private final StallTimes stallTimes;
@@ -71,21 +71,16 @@ public final class PromiseChecker {
             }
             return;
         }
-        // A cancel, the loss of a saved result or a truncated response may interrupt the delivery of rows.
+        // A cancel or the loss of a saved result may interrupt the delivery of rows.
         if ((observation.cancel() != CancellationOutcome.NONE && error.name().equals("USER_CANCELED"))
-                || (error.name().equals("RESULT_LOST") && allowsLosses(observation, 1))
-                || isTruncatedByGatewayKill(observation, error)) {
+                || (error.name().equals("RESULT_LOST") && allowsLosses(observation, 1))) {
             return;
         }
         if (error.name().equals("TASK_RETRIES_EXHAUSTED")) {
             checkRetryBudget(observation, error);
         }
         if (!isErrorAllowed(observation, error.name())) {
-            boolean lostSubmission = observation.client() == ClientKind.JDBC
-                    && observation.queryIds().isEmpty()
-                    && error.name().equals(QueryError.UNANSWERED)
-                    && endsInUnproxiedGatewayKill(observation);
-            reportViolation(lostSubmission ? Promise.SUBMISSION : Promise.P4, observation, "received " + error);
+            reportViolation(isFailedByGatewayKill(observation, error) ? Promise.GATEWAY_KILL : Promise.P4, observation, "received " + error);
         } else if (observation.answer().rowCount() > 0) {
             reportViolation(
                     Promise.P5, observation, "received " + observation.answer().rowCount() + " rows before " + error);
@@ -229,18 +224,20 @@ public final class PromiseChecker {
                                 && (query.isOptimize() ? other.canConflict() : other.changesTable()));
     }
 
-    /** The limits of P3: a kill in the middle of a response, or one kill for each attempt of a Python request. */
-    private boolean isTruncatedByGatewayKill(Observation observation, QueryError error) {
-        boolean exhaustedPythonAttempts = observation.client() == ClientKind.PYTHON
-                && error.name().equals(QueryError.UNANSWERED)
-                && listGatewayKills(observation).size() >= PYTHON_REQUEST_ATTEMPT_COUNT;
-        return (error.name().equals(QueryError.TRUNCATED) || exhaustedPythonAttempts)
-                && observation.client() != ClientKind.HTTP
-                && endsInUnproxiedGatewayKill(observation);
+    /** A stock client gives up after a truncated response, an unanswered JDBC submission, or three attempts of a Python request. */
+    private boolean isFailedByGatewayKill(Observation observation, QueryError error) {
+        boolean isTruncated = error.name().equals(QueryError.TRUNCATED);
+        boolean isUnanswered = error.name().equals(QueryError.UNANSWERED);
+        return endsInUnproxiedGatewayKill(observation)
+                && switch (observation.client()) {
+                    case HTTP -> false;
+                    case JDBC -> isTruncated || (isUnanswered && observation.queryIds().isEmpty());
+                    case PYTHON -> isTruncated || (isUnanswered && listGatewayKills(observation).size() >= PYTHON_REQUEST_ATTEMPT_COUNT);
+                };
     }
 
     private boolean endsInUnproxiedGatewayKill(Observation observation) {
-        return allowances.truncatedResponses()
+        return allowances.unproxiedGateways()
                 && listGatewayKills(observation).stream()
                         .anyMatch(kill ->
                                 kill.interval().contains(observation.interval().endMillis()));

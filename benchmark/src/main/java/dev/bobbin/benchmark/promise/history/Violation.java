@@ -15,8 +15,8 @@ public record Violation(Promise promise, String description) {
         P5,
         /** An INSERT's rows are in the table once if it succeeded, and otherwise nowhere. */
         WRITE,
-        /** The case of P4 that is a known issue: a gateway's kill without a proxy fails no JDBC submission before its response. */
-        SUBMISSION,
+        /** The case of P4 that is a known issue: a gateway's kill without a proxy fails no request of a stock client. */
+        GATEWAY_KILL,
         /** Every node recovers, and ended queries hold no resource. */
         RECOVERY,
         /** A target for a time holds. */

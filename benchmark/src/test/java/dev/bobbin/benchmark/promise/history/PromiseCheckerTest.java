@@ -154,12 +154,12 @@ class PromiseCheckerTest {
     }
 
     @Test
-    void aGatewayKillWithoutAProxyAllowsOnlyATruncatedResponseOfAStockClient() {
+    void rejectsATruncatedResponseAndNamesAGatewayKillWithoutAProxy() {
         error = new QueryError(QueryError.TRUNCATED, "Connection reset");
         lifetime = new Interval(0, 20);
         assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
         client = ClientKind.JDBC;
-        assertThat(findViolations(FaultKind.KILL_GATEWAY)).isEmpty();
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.GATEWAY_KILL);
         assertThat(findViolations(FaultKind.RESTART_GATEWAY)).containsExactly(Promise.P4);
         hasProxy = true;
         assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
@@ -176,13 +176,13 @@ class PromiseCheckerTest {
     }
 
     @Test
-    void rejectsAnUnansweredRequestUnlessThreeKillsExhaustThePythonClient() {
+    void rejectsAnUnansweredRequestEvenIfThreeKillsExhaustThePythonClient() {
         FaultKind kill = FaultKind.KILL_GATEWAY;
         failWith(QueryError.UNANSWERED);
         lifetime = new Interval(0, 20);
         client = ClientKind.PYTHON;
         assertThat(findViolations(kill, kill)).containsExactly(Promise.P4);
-        assertThat(findViolations(kill, kill, kill)).isEmpty();
+        assertThat(findViolations(kill, kill, kill)).containsExactly(Promise.GATEWAY_KILL);
         client = ClientKind.JDBC;
         assertThat(findViolations(kill, kill, kill)).containsExactly(Promise.P4);
     }
@@ -194,7 +194,7 @@ class PromiseCheckerTest {
         client = ClientKind.JDBC;
         queryIds = List.of();
         fetches = List.of();
-        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.SUBMISSION);
+        assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.GATEWAY_KILL);
         assertThat(findViolations(FaultKind.RESTART_GATEWAY)).containsExactly(Promise.P4);
         hasProxy = true;
         assertThat(findViolations(FaultKind.KILL_GATEWAY)).containsExactly(Promise.P4);
