@@ -7,5 +7,5 @@
   were freed only every 15 s.
 - **Fix:** That commit was undone. A user's early loss of an idle result is the lesser bug, since it has a named error and affects nobody
   else.
-- **Cost:** [quota-frees-pages-early](quota-frees-pages-early.md) is open again.
-- **Test:** That bug's expected failure fails the build if results outlast the quota again.
+- **Cost:** [quota-frees-pages-early](quota-frees-pages-early.md) was open again, until its second fix.
+- **Test:** `ResultRetentionTest.resultsBeyondTheQuotaLeaveHalfOfTheSpoolAndDelayNoRepair`.

@@ -31,7 +31,8 @@ class CheckGatewayPromisesIT {
         String python = System.getProperty(ChildProcess.PYTHON_PROPERTY, "");
         arguments.add("--short-clients");
         arguments.addAll(python.isEmpty() ? List.of("jdbc") : List.of("jdbc,python", "--python", python));
-        arguments.addAll(List.of("--", "--workers", "2", "--worker-threads", "1", "--set", "query.result-retention=15s"));
+        arguments.addAll(
+                List.of("--", "--workers", "2", "--worker-threads", "1", "--set", "query.result-retention=15s"));
 
         violations = CheckPromisesIT.findViolations(arguments);
     }

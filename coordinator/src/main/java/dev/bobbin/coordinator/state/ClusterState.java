@@ -25,6 +25,7 @@ import dev.bobbin.coordinator.state.LogRecord.ReaderClosed;
 import dev.bobbin.coordinator.state.LogRecord.ReaderOpened;
 import dev.bobbin.coordinator.state.LogRecord.ReplicaAdded;
 import dev.bobbin.coordinator.state.LogRecord.ReplicasRemoved;
+import dev.bobbin.coordinator.state.LogRecord.ResultMarkedEvictable;
 import dev.bobbin.coordinator.state.LogRecord.ResultReleased;
 import dev.bobbin.coordinator.state.LogRecord.ResumptionCompleted;
 import dev.bobbin.coordinator.state.LogRecord.ResumptionStarted;
@@ -340,6 +341,8 @@ public final class ClusterState {
             case ChangeCleanedUp(QueryId queryId) -> findQuery(queryId).ifPresent(Query::completeCleanUp);
             case ResultReleased released ->
                 findQuery(released.queryId()).ifPresent(query -> query.releaseResult(released.reason(), effects));
+            case ResultMarkedEvictable(QueryId queryId) ->
+                findQuery(queryId).ifPresent(query -> query.markResultEvictable(effects));
             case ReaderOpened opened ->
                 findQuery(opened.queryId()).ifPresent(query -> query.openReader(opened.readerId()));
             case ReaderClosed closed ->

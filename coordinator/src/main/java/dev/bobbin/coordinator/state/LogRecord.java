@@ -145,6 +145,9 @@ public sealed interface LogRecord {
     /** Frees the spooled result of a finished query. A request for a page then fails with {@code reason}. */
     record ResultReleased(QueryId queryId, Failure reason) implements QueryRecord {}
 
+    /** The result no longer counts against a quota, and is freed as soon as spool space is short. */
+    record ResultMarkedEvictable(QueryId queryId) implements QueryRecord {}
+
     /** A further client has attached to the query. */
     record ReaderOpened(QueryId queryId, long readerId) implements QueryRecord {}
 

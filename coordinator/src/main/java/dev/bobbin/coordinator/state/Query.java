@@ -58,6 +58,7 @@ public final class Query {
             long stepsSinceCreationMillis,
             long stepsSinceAdmissionMillis,
             long clientIdleMillis,
+            boolean resultEvictable,
             @Nullable PlanAccepted acceptedPlan,
             @Nullable Admission admission,
             Step step,
@@ -82,6 +83,7 @@ public final class Query {
     private long stepsSinceCreationMillis;
     private long stepsSinceAdmissionMillis;
     private long clientIdleMillis;
+    private boolean resultEvictable;
     private @Nullable PlanAccepted acceptedPlan;
     private @Nullable Admission admission;
     private Step step;
@@ -101,6 +103,7 @@ public final class Query {
                 0,
                 0,
                 0,
+                false,
                 null,
                 null,
                 NO_STEP,
@@ -122,6 +125,7 @@ public final class Query {
         stepsSinceCreationMillis = snapshot.stepsSinceCreationMillis();
         stepsSinceAdmissionMillis = snapshot.stepsSinceAdmissionMillis();
         clientIdleMillis = snapshot.clientIdleMillis();
+        resultEvictable = snapshot.resultEvictable();
         acceptedPlan = snapshot.acceptedPlan();
         admission = snapshot.admission();
         step = snapshot.step();
@@ -394,6 +398,15 @@ public final class Query {
         }
     }
 
+    public boolean isResultEvictable() {
+        return resultEvictable;
+    }
+
+    void markResultEvictable(EntryEffects effects) {
+        resultEvictable = true;
+        effects.queries().add(this);
+    }
+
     void releaseConsumedStage(int stageId, EntryEffects effects) {
         if (stages.get(stageId).isConsumed()) {
             stages.get(stageId).release(effects);
@@ -633,6 +646,7 @@ public final class Query {
                 stepsSinceCreationMillis,
                 stepsSinceAdmissionMillis,
                 clientIdleMillis,
+                resultEvictable,
                 acceptedPlan,
                 admission,
                 step,

@@ -97,23 +97,32 @@ final class FaultEvidence {
         long maxOtherBytes = 0;
         for (LogEntry entry : cluster.log.entries) {
             var _ = state.apply(entry);
-            if (state.findQuery(client.queryId).filter(query -> !query.hasEnded()).isPresent()) {
+            if (state.findQuery(client.queryId)
+                    .filter(query -> !query.hasEnded())
+                    .isPresent()) {
                 maxOtherBytes = Math.max(maxOtherBytes, sumOtherResultBytes(state, client));
             }
         }
         return !client.spec.changesCatalog()
-                && maxOtherBytes + sumOutputBytes(Stream.of(client.spec.getStages().getLast()))
+                && maxOtherBytes
+                                + sumOutputBytes(
+                                        Stream.of(client.spec.getStages().getLast()))
                         > MAX_RESULT_FRACTION * cluster.options.spoolCapacityBytes * cluster.spoolNodes.size();
     }
 
     private long sumOtherResultBytes(ClusterState state, SimulatedClient client) {
         return ClusterState.REPLICA_COUNT
                 * cluster.clients.stream()
-                        .filter(other -> other != client && other.queryId != null && other.user.equals(client.user) && !other.spec.changesCatalog())
+                        .filter(other -> other != client
+                                && other.queryId != null
+                                && other.user.equals(client.user)
+                                && !other.spec.changesCatalog())
                         .flatMap(other -> state.findQuery(other.queryId).stream()
-                                .filter(query -> !query.hasFailed() && !query.getDelivery().released())
+                                .filter(query -> !query.hasFailed()
+                                        && !query.getDelivery().released())
                                 .flatMap(query -> query.getStages().stream())
-                                .filter(stage -> stage.getId() == other.spec.getStages().getLast().id()))
+                                .filter(stage -> stage.getId()
+                                        == other.spec.getStages().getLast().id()))
                         .mapToLong(StageState::getSavedBytes)
                         .sum();
     }

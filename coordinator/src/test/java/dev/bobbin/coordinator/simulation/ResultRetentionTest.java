@@ -7,7 +7,6 @@ import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -53,7 +52,6 @@ class ResultRetentionTest {
 
     @ParameterizedTest
     @CsvSource({", false", "maxSpoolSize, false", "maxSpoolSizePerUser, true"})
-    @ExpectedFailure("quota-frees-pages-early")
     void idleResultKeepsItsPagesAtAQuotaWhileTheSpoolHasRoom(String groupProperty, boolean reserving)
             throws IOException {
         if (groupProperty == null) {
@@ -140,6 +138,26 @@ class ResultRetentionTest {
         SimulatedClient shuffle = runLargeShuffle(cluster, reserving);
 
         assertThat(shuffle.failure).isNull();
+    }
+
+    @Test
+    void resultsBeyondTheQuotaLeaveHalfOfTheSpoolAndDelayNoRepair() {
+        options.properties.put("query.max-result-fraction", "0.2");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        for (int index = 0; index < 6; index++) {
+            cluster.events.runFor(121_000);
+            createResult(cluster, "user", 50, false);
+            cluster.events.runFor(2000);
+            assertThat(cluster.spoolNodes.stream()
+                            .mapToLong(node -> node.usedBytes)
+                            .sum())
+                    .isLessThan(150 * MEGABYTE);
+        }
+
+        cluster.spoolNodes.getFirst().crash(true);
+        cluster.events.runFor(6000);
+
+        assertThat(cluster.isFullyReplicated()).isTrue();
     }
 
     /** Each of three results takes most of a quota of 60 MB, and has just had a request. */

@@ -80,7 +80,10 @@ public final class PromiseChecker {
             checkRetryBudget(observation, error);
         }
         if (!isErrorAllowed(observation, error.name())) {
-            reportViolation(isFailedByGatewayKill(observation, error) ? Promise.GATEWAY_KILL : Promise.P4, observation, "received " + error);
+            reportViolation(
+                    isFailedByGatewayKill(observation, error) ? Promise.GATEWAY_KILL : Promise.P4,
+                    observation,
+                    "received " + error);
         } else if (observation.answer().rowCount() > 0) {
             reportViolation(
                     Promise.P5, observation, "received " + observation.answer().rowCount() + " rows before " + error);
@@ -231,8 +234,12 @@ public final class PromiseChecker {
         return endsInUnproxiedGatewayKill(observation)
                 && switch (observation.client()) {
                     case HTTP -> false;
-                    case JDBC -> isTruncated || (isUnanswered && observation.queryIds().isEmpty());
-                    case PYTHON -> isTruncated || (isUnanswered && listGatewayKills(observation).size() >= PYTHON_REQUEST_ATTEMPT_COUNT);
+                    case JDBC ->
+                        isTruncated || (isUnanswered && observation.queryIds().isEmpty());
+                    case PYTHON ->
+                        isTruncated
+                                || (isUnanswered
+                                        && listGatewayKills(observation).size() >= PYTHON_REQUEST_ATTEMPT_COUNT);
                 };
     }
 

@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.capacity;
 
+import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
@@ -123,7 +124,10 @@ public final class AdmissionQueue {
         SpaceWait wait = spaceWaits.computeIfAbsent(
                 run, _ -> new SpaceWait(new LinkedHashSet<>(queries.getRunning()), nowMillis + timeoutMillis));
         wait.blockingQueries().removeIf(QueryRun::hasEnded);
-        double expectedBytes = endedQueries.releaseIdleResults(deficit.owners(), deficit.missingBytes())
+        long reclaimedBytes = deficit.errorCode() == CoordinatorErrorCode.EXCEEDED_SPOOL_LIMIT
+                ? endedQueries.markIdleResultsEvictable(deficit.owners(), deficit.missingBytes())
+                : endedQueries.releaseResults(deficit.missingBytes());
+        double expectedBytes = reclaimedBytes
                 + wait.blockingQueries().stream()
                         .filter(blocker -> deficit.owners().test(QueryOwner.of(blocker.getState())))
                         .mapToDouble(blocker -> (double) capacity.estimatePeakBytes(blocker))

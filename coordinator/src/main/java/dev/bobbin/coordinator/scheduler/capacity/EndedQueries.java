@@ -7,8 +7,10 @@ import dev.bobbin.coordinator.scheduler.term.GatewayOutages;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.Delivery;
+import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.QueryExpired;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
+import dev.bobbin.coordinator.state.LogRecord.ResultMarkedEvictable;
 import dev.bobbin.coordinator.state.LogRecord.ResultReleased;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Expires ended queries, accounts for their spooled results, and frees idle results while space is short. */
@@ -33,7 +36,7 @@ public final class EndedQueries {
     private static final long READ_RESULT_IDLE_MILLIS = 2 * 60_000;
 
     /**
-     * @param resultBytes both replicas of the spooled result, or 0 once its release has been proposed
+     * @param resultBytes both replicas of the spooled result, or 0 once its release or its marking as evictable has been proposed
      * @param earlierOutageMillis the value of {@link GatewayOutages#sumOutageMillis} at {@code lastRequestMillis}
      */
     private record Retention(Query query, long resultBytes, long lastRequestMillis, long earlierOutageMillis) {}
@@ -46,6 +49,9 @@ public final class EndedQueries {
 
     private final Map<QueryOwner, Long> resultBytesByOwner = new HashMap<>();
 
+    /** The sizes of the results that count against no quota. */
+    private final Map<QueryId, Long> evictableBytesByQuery = new LinkedHashMap<>();
+
     public EndedQueries(LeaderContext context, SpoolManager spool) {
         this.context = context;
         this.spool = spool;
@@ -54,7 +60,13 @@ public final class EndedQueries {
     /** Called when the query has ended, and when its result has been released. */
     public void onQueryChanged(Query query) {
         retentions.putIfAbsent(query.getId(), startRetention(query, 0));
-        setResultBytes(query, ClusterState.REPLICA_COUNT * query.sumSavedBytes(StageState::isNeeded));
+        long resultBytes = ClusterState.REPLICA_COUNT * query.sumSavedBytes(StageState::isNeeded);
+        setResultBytes(query, query.isResultEvictable() ? 0 : resultBytes);
+        if (query.isResultEvictable() && resultBytes > 0) {
+            evictableBytesByQuery.put(query.getId(), resultBytes);
+        } else {
+            evictableBytesByQuery.remove(query.getId());
+        }
     }
 
     public void recordRequest(QueryId queryId) {
@@ -77,8 +89,7 @@ public final class EndedQueries {
         if (!delivery.fullyRead()) {
             return !delivery.readerIds().isEmpty() || query.isDetached();
         }
-        return !delivery.readerIds().isEmpty()
-                && getIdleMillis(retention) < READ_RESULT_IDLE_MILLIS;
+        return !delivery.readerIds().isEmpty() && getIdleMillis(retention) < READ_RESULT_IDLE_MILLIS;
     }
 
     /** Called when clients could not reach this leader until now. */
@@ -133,35 +144,65 @@ public final class EndedQueries {
                 .sum();
     }
 
-    /**
-     * Frees idle results of the owners, the longest idle first, until {@code neededBytes} are freed.
-     *
-     * @return the bytes freed
-     */
-    long releaseIdleResults(Predicate<QueryOwner> owners, long neededBytes) {
-        long freedBytes = 0;
-        for (Retention retention : listIdle(READ_RESULT_IDLE_MILLIS)) {
-            Query query = retention.query();
-            long idleMillis = getIdleMillis(retention);
-            if (freedBytes < neededBytes
-                    && retention.resultBytes() > 0
-                    && (query.getDelivery().fullyRead()
-                            || (idleMillis >= UNREAD_RESULT_IDLE_MILLIS && !query.isDetached()))
-                    && owners.test(QueryOwner.of(query))) {
-                Failure reason = Failure.of(
-                        CoordinatorErrorCode.RESULT_EVICTED,
-                        "The result of query %s was freed after %d s without a request, because spool space was short"
-                                .formatted(query.getId(), idleMillis / 1000));
-                context.getLog().append(new ResultReleased(query.getId(), reason));
-                setResultBytes(query, 0);
-                freedBytes += retention.resultBytes();
-            }
-        }
+    /** Takes idle results of the owners out of their quotas, up to {@code neededBytes}, and returns their size. Their pages stay. */
+    long markIdleResultsEvictable(Predicate<QueryOwner> owners, long neededBytes) {
+        return logIdleResults(owners, neededBytes, ResultMarkedEvictable::new);
+    }
+
+    /** Frees the evictable results, and then idle ones up to {@code neededBytes}. Returns the bytes freed. */
+    long releaseResults(long neededBytes) {
+        long freedBytes = releaseEvictableResults();
+        return freedBytes + logIdleResults(_ -> true, neededBytes - freedBytes, EndedQueries::createEviction);
+    }
+
+    /** Later requests do not protect these results, or their user could evade the quota. Returns the bytes freed. */
+    long releaseEvictableResults() {
+        long freedBytes = evictableBytesByQuery.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        evictableBytesByQuery.keySet().forEach(queryId -> context.getLog().append(createEviction(queryId)));
+        evictableBytesByQuery.clear();
         return freedBytes;
     }
 
+    boolean hasEvictableResults() {
+        return !evictableBytesByQuery.isEmpty();
+    }
+
+    /** Appends a record for idle results of the owners, the longest idle first, up to {@code neededBytes}. Returns their size. */
+    private long logIdleResults(
+            Predicate<QueryOwner> owners, long neededBytes, Function<QueryId, LogRecord> recordFactory) {
+        long totalBytes = 0;
+        for (Retention retention : listIdle(READ_RESULT_IDLE_MILLIS)) {
+            Query query = retention.query();
+            if (totalBytes < neededBytes
+                    && retention.resultBytes() > 0
+                    && (query.getDelivery().fullyRead()
+                            || (getIdleMillis(retention) >= UNREAD_RESULT_IDLE_MILLIS && !query.isDetached()))
+                    && owners.test(QueryOwner.of(query))) {
+                context.getLog().append(recordFactory.apply(query.getId()));
+                setResultBytes(query, 0);
+                totalBytes += retention.resultBytes();
+            }
+        }
+        return totalBytes;
+    }
+
+    private static ResultReleased createEviction(QueryId queryId) {
+        return new ResultReleased(
+                queryId,
+                Failure.of(
+                        CoordinatorErrorCode.RESULT_EVICTED,
+                        "The result of query %s was freed after at least %d s without a request, because spool space was short"
+                                .formatted(queryId, READ_RESULT_IDLE_MILLIS / 1000)));
+    }
+
     private Retention startRetention(Query query, long resultBytes) {
-        return new Retention(query, resultBytes, context.getMillis(), context.getGatewayOutages().sumOutageMillis());
+        return new Retention(
+                query,
+                resultBytes,
+                context.getMillis(),
+                context.getGatewayOutages().sumOutageMillis());
     }
 
     /** Returns the time since the query's last request in which its client could have sent another. */
@@ -169,7 +210,9 @@ public final class EndedQueries {
         long outageMillis = retention.query().getRegistration().gatewayWaitMillis() == null
                 ? 0
                 : context.getGatewayOutages().sumOutageMillis() - retention.earlierOutageMillis();
-        return context.getMillis() - retention.lastRequestMillis() - Math.min(outageMillis, GatewayOutages.MAX_DELAY_MILLIS);
+        return context.getMillis()
+                - retention.lastRequestMillis()
+                - Math.min(outageMillis, GatewayOutages.MAX_DELAY_MILLIS);
     }
 
     private List<Retention> listIdle(long minIdleMillis) {
@@ -192,6 +235,7 @@ public final class EndedQueries {
     private void forgetQuery(Query query) {
         setResultBytes(query, 0);
         retentions.remove(query.getId());
+        evictableBytesByQuery.remove(query.getId());
         if (!query.getStages().isEmpty()) {
             spool.endQuery(query.getId());
         }

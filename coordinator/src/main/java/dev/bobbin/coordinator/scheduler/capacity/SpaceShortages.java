@@ -108,7 +108,7 @@ public final class SpaceShortages {
     /** After the timeout, fails the query that is furthest over its reservation, or else the one that waits. */
     private void resolveShortage(QueryRun waiting, long startMillis) {
         long remainingBytes = capacity.estimatePeakBytes(waiting) - SpoolCapacity.getNeededBytes(waiting);
-        long freedBytes = endedQueries.releaseIdleResults(_ -> true, Math.max(remainingBytes, getMinUsefulBytes()));
+        long freedBytes = endedQueries.releaseResults(Math.max(remainingBytes, getMinUsefulBytes()));
         recordFreedSpace(freedBytes);
         if (context.getMillis()
                 < Math.max(

@@ -31,16 +31,18 @@ public final class SpoolQuotas {
     private final LeaderContext context;
     private final LiveQueries queries;
     private final EndedQueries endedQueries;
+    private final SpoolCapacity capacity;
     private final ResultQuota resultQuota;
 
     public SpoolQuotas(LeaderContext context, LiveQueries queries, EndedQueries endedQueries, SpoolCapacity capacity) {
         this.context = context;
         this.queries = queries;
         this.endedQueries = endedQueries;
+        this.capacity = capacity;
         resultQuota = new ResultQuota(context, queries, endedQueries, capacity);
     }
 
-    /** Fails the largest running query of each quota that is still exceeded after its idle results are freed. */
+    /** Fails the largest running query of each quota that is exceeded even without its idle results. */
     public void enforceQuotas() {
         List.copyOf(queries.getRunning()).forEach(run -> resultQuota.checkResult(run, 0));
         for (Quota quota : queries.getRunning().stream()
@@ -50,6 +52,11 @@ public final class SpoolQuotas {
             streamRuns(quota)
                     .max(Comparator.comparingLong(SpoolCapacity::getNeededBytes))
                     .ifPresent(largest -> enforceQuota(quota, largest, 0));
+        }
+        // Half of the spool admits any query, and suffices to repair the loss of one of three nodes.
+        if (endedQueries.hasEvictableResults()
+                && capacity.isFull(capacity.getCapacityBytes() / 2 + capacity.getOutstandingBytes())) {
+            var _ = endedQueries.releaseEvictableResults();
         }
     }
 
@@ -87,7 +94,7 @@ public final class SpoolQuotas {
 
     private void enforceQuota(Quota quota, QueryRun victim, long unloggedBytes) {
         long excessBytes = getUsedBytes(quota) + unloggedBytes - quota.limitBytes();
-        if (excessBytes > 0 && endedQueries.releaseIdleResults(quota::covers, excessBytes) < excessBytes) {
+        if (excessBytes > 0 && endedQueries.markIdleResultsEvictable(quota::covers, excessBytes) < excessBytes) {
             context.failQuery(
                     victim.getId(),
                     CoordinatorErrorCode.EXCEEDED_SPOOL_LIMIT,
