@@ -62,7 +62,15 @@ class ArchitectureTest {
     }
 
     @Test
-    void packagesHaveNoCycle() {
+    void theEngineSeesConnectorsOnlyThroughTheApi() {
+noClasses().that().resideInAnyPackage(getPackages("gateway", "coordinator", "worker", "control", "spool", "planner", "execution"))
+.should().dependOnClassesThat().resideInAnyPackage(getPackages("connectors", "formats", "filesystem")).check(CLASSES); }
+
+@Test
+void connectorsAreIndependent() { slices().matching("dev.bobbin.connectors.(*)..").should().notDependOnEachOther().check(CLASSES); }
+
+@Test
+void packagesHaveNoCycle() {
         slices().matching("dev.bobbin.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
@@ -150,7 +158,9 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    private static String getPackage(String module) {
+    private static String[] getPackages(String... modules) { return Stream.of(modules).map(ArchitectureTest::getPackage).toArray(String[]::new); }
+
+private static String getPackage(String module) {
         return "dev.bobbin." + module + "..";
     }
 }
