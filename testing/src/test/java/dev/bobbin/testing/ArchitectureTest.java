@@ -63,14 +63,26 @@ class ArchitectureTest {
 
     @Test
     void theEngineSeesConnectorsOnlyThroughTheApi() {
-noClasses().that().resideInAnyPackage(getPackages("gateway", "coordinator", "worker", "control", "spool", "planner", "execution"))
-.should().dependOnClassesThat().resideInAnyPackage(getPackages("connectors", "formats", "filesystem")).check(CLASSES); }
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        getPackages("gateway", "coordinator", "worker", "control", "spool", "planner", "execution"))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(getPackages("connectors", "formats", "filesystem"))
+                .check(CLASSES);
+    }
 
-@Test
-void connectorsAreIndependent() { slices().matching("dev.bobbin.connectors.(*)..").should().notDependOnEachOther().check(CLASSES); }
+    @Test
+    void connectorsAreIndependent() {
+        slices().matching("dev.bobbin.connectors.(*)..")
+                .should()
+                .notDependOnEachOther()
+                .check(CLASSES);
+    }
 
-@Test
-void packagesHaveNoCycle() {
+    @Test
+    void packagesHaveNoCycle() {
         slices().matching("dev.bobbin.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
@@ -158,9 +170,11 @@ void packagesHaveNoCycle() {
                 .check(CLASSES);
     }
 
-    private static String[] getPackages(String... modules) { return Stream.of(modules).map(ArchitectureTest::getPackage).toArray(String[]::new); }
+    private static String[] getPackages(String... modules) {
+        return Stream.of(modules).map(ArchitectureTest::getPackage).toArray(String[]::new);
+    }
 
-private static String getPackage(String module) {
+    private static String getPackage(String module) {
         return "dev.bobbin." + module + "..";
     }
 }
