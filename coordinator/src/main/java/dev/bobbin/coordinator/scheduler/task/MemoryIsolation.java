@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.task;
 
+import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
@@ -12,17 +13,25 @@ import java.util.function.Predicate;
 
 /**
  * Changes the conditions for the retries of a task that ran out of memory. The task reserves a worker, and starts there
- * once that worker holds no attempt of a stage that has run out of memory.
+ * once that worker holds no attempt of a stage that has run out of memory. After a second such failure, it runs alone. It cannot
+ * get more task memory instead, since that decides the blocks of its output.
  */
 final class MemoryIsolation {
-    private final WorkerPool workers;
+    private static final int MIN_EXCLUSIVE_FAILURE_COUNT = 2;
+
+/** One worker in this many, rounded up, may be reserved for a task that runs alone. */
+private static final int EXCLUSIVE_WORKER_DIVISOR = 4;
+
+private final WorkerPool workers;
     private final TaskRegistry registry;
+private final SlotClassPolicy policy;
     private final Map<RemoteWorker, TaskRun> reservations = new LinkedHashMap<>();
     private final Set<StageRun> affectedStages = new HashSet<>();
 
-    MemoryIsolation(WorkerPool workers, TaskRegistry registry) {
+    MemoryIsolation(WorkerPool workers, TaskRegistry registry, SlotClassPolicy policy) {
         this.workers = workers;
         this.registry = registry;
+this.policy = policy;
     }
 
     void releaseUnusedReservations() {
@@ -31,34 +40,44 @@ final class MemoryIsolation {
     }
 
     /** Narrows {@code acceptable} to the workers on which the task may start now, and reserves one if the task needs it. */
-    Predicate<RemoteWorker> restrictWorkers(TaskRun task, Predicate<RemoteWorker> acceptable) {
-        if (!task.getState().hasRunOutOfMemory()) {
-            return affectedStages.contains(task.getStage())
-                    ? acceptable.and(worker -> !reservations.containsKey(worker))
-                    : acceptable;
-        }
+Predicate<RemoteWorker> restrictWorkers(TaskRun task, Predicate<RemoteWorker> acceptable) {
+if (task.getState().countMemoryFailures() == 0) { return reservations.isEmpty() ? acceptable : acceptable.and(worker -> canShareWorker(task, worker)); }
         affectedStages.add(task.getStage());
         Predicate<RemoteWorker> reserved =
                 worker -> task.equals(reservations.get(worker)) && !task.hasAttemptOn(worker);
-        if (task.isQueued() && reservations.keySet().stream().noneMatch(reserved)) {
+        if (task.isQueued() && reservations.keySet().stream().noneMatch(reserved) && canReserveWorker(task)) {
             workers.getActive().stream()
                     .filter(acceptable.and(worker -> !reservations.containsKey(worker)))
-                    .min(Comparator.comparingLong(this::countAffectedAttempts))
+                    .min(Comparator.comparingLong(worker -> countConflictingAttempts(task, worker)))
                     .ifPresent(worker -> reservations.put(worker, task));
         }
-        return reserved.and(worker -> countAffectedAttempts(worker) == 0);
-    }
+        return reserved.and(worker -> countConflictingAttempts(task, worker) == 0); }
+
+/** Short queries of other stages never wait for a reservation. */
+private boolean canShareWorker(TaskRun task, RemoteWorker worker) {
+TaskRun holder = reservations.get(worker);
+if (holder == null || affectedStages.contains(task.getStage())) { return holder == null; }
+return !runsAlone(holder) || (workers.getActive().size() <= countExclusiveReservations() && policy.selectSlotClass(task.getStage()) == SlotClass.SHORT);
+}
+
+private boolean canReserveWorker(TaskRun task) {
+return !runsAlone(task) || countExclusiveReservations() < Math.ceilDiv(workers.getActive().size(), EXCLUSIVE_WORKER_DIVISOR);
+}
+
+private long countExclusiveReservations() { return reservations.values().stream().filter(MemoryIsolation::runsAlone).count(); }
+
+private static boolean runsAlone(TaskRun task) { return task.getState().countMemoryFailures() >= MIN_EXCLUSIVE_FAILURE_COUNT; }
 
     private boolean isUsed(RemoteWorker worker, TaskRun task) {
         return task.hasAttemptOn(worker)
                 || (task.isQueued()
-                        && task.getStage().isRunnable()
+                        && task.getStage().isRunnable() && !task.getStage().getQuery().isWaiting()
                         && workers.getNodeState(worker) == NodeState.ACTIVE);
     }
 
-    private long countAffectedAttempts(RemoteWorker worker) {
+    private long countConflictingAttempts(TaskRun task, RemoteWorker worker) {
         return registry.listAttempts(worker).stream()
-                .filter(attempt -> affectedStages.contains(attempt.getStage()))
+                .filter(attempt -> runsAlone(task) || affectedStages.contains(attempt.getStage()))
                 .count();
     }
 }

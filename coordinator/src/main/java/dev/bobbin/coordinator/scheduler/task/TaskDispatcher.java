@@ -61,7 +61,7 @@ final class TaskDispatcher {
         this.retryLimiter = retryLimiter;
         this.retryPlacement = new RetryPlacement(context, workers, retryLimiter);
         this.policy = new SlotClassPolicy(context, registry, workers);
-        this.memoryIsolation = new MemoryIsolation(workers, registry);
+        this.memoryIsolation = new MemoryIsolation(workers, registry, policy);
     }
 
     /** Requires two writable spool nodes. */
