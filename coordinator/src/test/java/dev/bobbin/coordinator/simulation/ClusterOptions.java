@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.simulation;
 
+import java.util.function.IntToLongFunction;
 import dev.bobbin.core.id.QueryId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,7 +27,10 @@ final class ClusterOptions {
     /** Whether each spool node is on the host of the worker with the same index. */
     boolean colocatedSpool;
 
-    int chunkBytes = 512 << 10;
+    /** Multiplies the output size of each task by its index, without the planner's knowledge. */
+IntToLongFunction outputScale = _ -> 1;
+
+int chunkBytes = 512 << 10;
     int maxNetworkDelayMillis = 1;
     int maxCommitDelayMillis = 2;
     int maxCatalogDelayMillis = 2;

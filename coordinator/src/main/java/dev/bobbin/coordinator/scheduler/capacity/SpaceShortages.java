@@ -1,5 +1,7 @@
 package dev.bobbin.coordinator.scheduler.capacity;
 
+import dev.bobbin.spool.SpaceLimits;
+import static dev.bobbin.core.config.Units.formatSize;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
@@ -15,11 +17,6 @@ import java.util.Optional;
 public final class SpaceShortages {
     /** Freeing less than this fraction of the spool's capacity is not expected to end a shortage. */
     private static final double MIN_USEFUL_FRACTION = 0.01;
-
-    /** A query is oversized if it holds this fraction of the spool, and is projected to need this multiple of it. */
-    private static final double MIN_OVERSIZED_HELD_FRACTION = 0.5;
-
-    private static final double MIN_OVERSIZED_FACTOR = 2;
 
     private static final double MIN_FREE_FRACTION = 0.25;
 
@@ -65,19 +62,21 @@ public final class SpaceShortages {
         }
     }
 
-    /** Fails each query that is projected not to fit, before it fills the spool and makes other queries wait. */
-    public void failOversizedQueries() {
-        long installedBytes = capacity.findInstalledBytes().orElse(Long.MAX_VALUE);
-        for (QueryRun run : queries.getRunning()) {
-            if (SpoolCapacity.getNeededBytes(run) > MIN_OVERSIZED_HELD_FRACTION * installedBytes
-                    && SpoolCapacity.projectMeasuredBytes(run) > MIN_OVERSIZED_FACTOR * installedBytes) {
-                context.failQuery(
-                        run.getId(),
-                        CoordinatorErrorCode.SPOOL_CAPACITY_EXCEEDED,
-                        "The spool is too small. " + capacity.describeUse(run));
-            }
-        }
-    }
+
+/** Returns the size of one replica of the most output that the spool could hold without any other query. */
+public long getMaxOutputBytes() {
+return (long) (SpaceLimits.SMALL_QUERY_FRACTION * capacity.findInstalledBytes().orElse(Long.MAX_VALUE) / ClusterState.REPLICA_COUNT);
+}
+
+public boolean mayBeOversized(QueryRun run) {
+return SpoolCapacity.projectNeededBytes(run.getState()) / ClusterState.REPLICA_COUNT > getMaxOutputBytes();
+}
+
+public void failOversizedQuery(QueryRun run) {
+context.failQuery(run.getId(), CoordinatorErrorCode.SPOOL_CAPACITY_EXCEEDED,
+"The spool is too small. The query needs a projected %s for two replicas of its output; the spool's capacity is %s"
+.formatted(formatSize((long) SpoolCapacity.projectNeededBytes(run.getState())), formatSize(capacity.estimateInstalledBytes())));
+}
 
     /** Releases the earliest stages of the oldest queries first, until {@code neededBytes} are freed. */
     private void releaseConsumedStages(long neededBytes) {

@@ -178,11 +178,8 @@ public final class SpoolCapacity {
         return (long) (projectNeededBytes(query) + Math.max(0, laterBytes));
     }
 
-    /** Returns the projected size of those needed stages whose saved tasks are representative. */
-    static double projectMeasuredBytes(QueryRun run) {
-        return sumReplicatedBytes(
-                run.getState().getStages(),
-                stage -> stage.isNeeded() && stage.hasRepresentativeOutput() ? stage.estimateOutputBytes() : 0);
+    /** Returns the projected size of the unsaved output of those needed stages whose saved tasks are representative. */
+static long projectGrowthBytes(QueryRun run) { return (long) sumReplicatedBytes( run.getState().getStages(), stage -> stage.isNeeded() && stage.hasRepresentativeOutput() ? Math.max(0, stage.estimateOutputBytes() - stage.getSavedBytes()) : 0);
     }
 
     /** Returns the peak of this step or the next, assuming that the next writes as much as this one. */
@@ -195,7 +192,7 @@ public final class SpoolCapacity {
         return (long) Math.max(projectNeededBytes(query), nextBytes);
     }
 
-    private static double projectNeededBytes(Query query) {
+    static double projectNeededBytes(Query query) {
         return sumReplicatedBytes(query.getStages(), stage -> stage.isNeeded() ? stage.estimateOutputBytes() : 0);
     }
 
@@ -209,7 +206,7 @@ public final class SpoolCapacity {
     }
 
     /** Returns the size of the consumed stages, which are released as soon as their space is needed. */
-    private long getConsumedBytes() {
+    long getConsumedBytes() {
         return ClusterState.REPLICA_COUNT
                 * queries.getRunning().stream()
                         .mapToLong(run -> run.getState().sumSavedBytes(StageState::isConsumed))

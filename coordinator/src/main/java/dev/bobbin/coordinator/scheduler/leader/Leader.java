@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.leader;
 
+import dev.bobbin.coordinator.scheduler.capacity.GrowthLimiter;
 import dev.bobbin.coordinator.scheduler.CatalogChanges;
 import dev.bobbin.coordinator.scheduler.Connectivity;
 import dev.bobbin.coordinator.scheduler.Environment;
@@ -70,7 +71,8 @@ final class Leader {
     private final SpoolCapacity capacity;
     private final SpoolQuotas quotas;
     private final SpaceShortages shortages;
-    private final AdmissionQueue admissionQueue;
+    private final GrowthLimiter growthLimiter;
+private final AdmissionQueue admissionQueue;
     private final TaskScheduler tasks;
     private final StatementStarter statementPlanner;
     private final StepPlanner stepPlanner;
@@ -105,7 +107,8 @@ final class Leader {
         capacity = new SpoolCapacity(queries, spool.getNodes());
         quotas = new SpoolQuotas(context, queries, endedQueries, capacity);
         shortages = new SpaceShortages(context, queries, capacity, endedQueries);
-        admissionQueue = new AdmissionQueue(context, queries, capacity, quotas, endedQueries);
+        growthLimiter = new GrowthLimiter(context, queries, capacity);
+admissionQueue = new AdmissionQueue(context, queries, capacity, quotas, endedQueries);
         tasks = new TaskScheduler(context, queries, workers, spool, shortages, quotas, this::requestNextStep);
         workerMonitor = new WorkerMonitor(context, workers, tasks.getWorkerListener());
         reporter = new StatusReporter(context, queries, workers, spool, capacity, tasks, endedQueries);
@@ -230,7 +233,8 @@ final class Leader {
             retainedTexts.dropExcessTexts();
             statementQuota.releaseCleanedUpFiles();
             quotas.enforceQuotas();
-            shortages.failOversizedQueries();
+            tasks.failOversizedQueries();
+growthLimiter.updateWaits();
             shortages.restoreHeadroom();
             tasks.failStalledAttempts();
             spool.getLogLossDetector().publishSequence();

@@ -58,7 +58,9 @@ final class StageRun {
         return state;
     }
 
-    TaskRun getTask(int taskIndex) {
+    List<TaskRun> getTasks() { return tasks; }
+
+TaskRun getTask(int taskIndex) {
         return tasks.get(taskIndex);
     }
 

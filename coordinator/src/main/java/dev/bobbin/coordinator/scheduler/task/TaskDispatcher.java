@@ -43,7 +43,8 @@ final class TaskDispatcher {
     private final SpoolManager spool;
     private final RetryRateLimiter retryLimiter;
     private final RetryPlacement retryPlacement;
-    private final SlotClassPolicy policy;
+    private final OversizeDetector oversizeDetector;
+private final SlotClassPolicy policy;
     private final MemoryIsolation memoryIsolation;
 
     TaskDispatcher(
@@ -52,13 +53,14 @@ final class TaskDispatcher {
             TaskRegistry registry,
             WorkerPool workers,
             SpoolManager spool,
-            RetryRateLimiter retryLimiter) {
+            RetryRateLimiter retryLimiter, OversizeDetector oversizeDetector) {
         this.context = context;
         this.queries = queries;
         this.registry = registry;
         this.workers = workers;
         this.spool = spool;
         this.retryLimiter = retryLimiter;
+this.oversizeDetector = oversizeDetector;
         this.retryPlacement = new RetryPlacement(context, workers, retryLimiter);
         this.policy = new SlotClassPolicy(context, registry, workers);
         this.memoryIsolation = new MemoryIsolation(workers, registry, policy);
@@ -132,7 +134,9 @@ final class TaskDispatcher {
                 return true;
             }
         }
-        for (StageRun stage : registry.getStages(run)) {
+        TaskRun sampled = oversizeDetector.findSampledTask(run).orElse(null);
+if (sampled != null && dispatchQueuedTask(sampled, TaskQueue.NEW)) { return true; }
+for (StageRun stage : registry.getStages(run)) {
             if (canUseFreeSlot(stage) && dispatchFrom(stage, TaskQueue.NEW)) {
                 return true;
             }

@@ -26,6 +26,7 @@ public final class TaskScheduler {
     private final AttemptTracker tracker;
     private final TaskDispatcher dispatcher;
     private final Speculator speculator;
+private final OversizeDetector oversizeDetector;
     private final WorkerEvents workerEvents;
 
     /** @param stepRequest receives a query whose next step may have become plannable */
@@ -42,7 +43,8 @@ public final class TaskScheduler {
         RetryRateLimiter retryLimiter = new RetryRateLimiter(context);
         registry = new TaskRegistry(queries, workers);
         tracker = new AttemptTracker(context, registry, workers, spool, shortages, quotas, stepRequest);
-        dispatcher = new TaskDispatcher(context, queries, registry, workers, spool, retryLimiter);
+        oversizeDetector = new OversizeDetector(context, registry, shortages);
+dispatcher = new TaskDispatcher(context, queries, registry, workers, spool, retryLimiter, oversizeDetector);
         speculator = new Speculator(context, tracker, workers);
         workerEvents = new WorkerEvents(
                 context,
@@ -80,7 +82,8 @@ public final class TaskScheduler {
         for (AttemptRun attempt : listLiveAttempts(run)) {
             context.runForQuery(run.getId(), () -> tracker.abandonAttempt(attempt, AttemptState.CANCELED, null));
         }
-        registry.removeQuery(run)
+        oversizeDetector.removeQuery(run);
+registry.removeQuery(run)
                 .forEach(worker -> worker.send(new WorkerControlMessage.EndQuery(context.getTerm(), run.getId())));
     }
 
@@ -114,7 +117,11 @@ public final class TaskScheduler {
         }
     }
 
-    public void failStalledAttempts() {
+    public void failOversizedQueries() {
+queries.getRunning().forEach(run -> context.runForQuery(run.getId(), () -> oversizeDetector.checkQuery(run)));
+}
+
+public void failStalledAttempts() {
         tracker.failStalledAttempts();
     }
 
