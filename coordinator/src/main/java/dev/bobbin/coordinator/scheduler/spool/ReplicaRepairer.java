@@ -160,7 +160,7 @@ final class ReplicaRepairer {
         return List.copyOf(evacuatedNodes);
     }
 
-    /** Only results are moved. The output of a running query is repaired within a budget, and is soon deleted. */
+    /** The output of a running query is soon deleted, so it is moved only if free space would otherwise be unusable. */
     private void balanceSpaceIfIdle() {
         if (!repairTargets.isEmpty() || context.getMillis() < nextBalanceMillis) {
             return;
@@ -171,17 +171,16 @@ final class ReplicaRepairer {
         if (!balancer.isUnbalanced()) {
             return;
         }
-        List<SavedObject> results = context.getState().getQueries().stream()
-                .filter(Query::hasEnded)
+        List<SavedObject> objects = context.getState().getQueries().stream() .filter(query -> query.hasEnded() || balancer.hasStrandedSpace())
                 .flatMap(ReplicaRepairer::streamNeededObjects)
-                .filter(result -> !result.replicas().isEmpty() && !isUnderReplicated(result))
+                .filter(object -> !object.replicas().isEmpty() && !isUnderReplicated(object))
                 .sorted(Comparator.comparingLong(SavedObject::sizeBytes).reversed())
                 .toList();
-        for (SavedObject result : results) {
-            balancer.planMove(result, node -> !targets.isFull(node) && !targets.isAvoided(node))
+        for (SavedObject object : objects) {
+            balancer.planMove(object, node -> !targets.isFull(node) && !targets.isAvoided(node))
                     .ifPresent(move -> {
-                        moveSources.put(result.attemptId(), move.source());
-                        startRepair(result, move.target());
+                        moveSources.put(object.attemptId(), move.source());
+                        startRepair(object, move.target());
                     });
         }
     }

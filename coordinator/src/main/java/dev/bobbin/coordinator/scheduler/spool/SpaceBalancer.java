@@ -22,19 +22,27 @@ final class SpaceBalancer {
     private static final double MIN_FRACTION_DIFFERENCE = 0.1;
 
     private final SpoolNodes nodes;
+private final boolean hasStrandedSpace;
+private final double minFractionDifference;
 
     /** The bytes that the planned moves add to each node; negative for a source. */
     private final Map<RemoteSpoolNode, Long> plannedBytes = new HashMap<>();
 
     SpaceBalancer(SpoolNodes nodes) {
         this.nodes = nodes;
-    }
+var writableBytes = nodes.getWritable().stream().mapToLong(RemoteSpoolNode::getWritableBytes).summaryStatistics();
+hasStrandedSpace = writableBytes.getMax() > writableBytes.getSum() - writableBytes.getMax();
+minFractionDifference = hasStrandedSpace ? 0 : MIN_FRACTION_DIFFERENCE;
+}
+
+/** Returns whether one node has more free space than all others together, so that no write can use the excess. */
+boolean hasStrandedSpace() { return hasStrandedSpace; }
 
     boolean isUnbalanced() {
         var fractions = nodes.getWritable().stream()
                 .mapToDouble(node -> getUsedFraction(node, 0))
                 .summaryStatistics();
-        return fractions.getMax() > Math.max(MIN_SOURCE_FRACTION, fractions.getMin() + MIN_FRACTION_DIFFERENCE);
+        return fractions.getMax() > Math.max(MIN_SOURCE_FRACTION, fractions.getMin() + minFractionDifference);
     }
 
     /** @param object has two replicas on active nodes, which stay on different racks if they are */
@@ -42,12 +50,17 @@ final class SpaceBalancer {
         List<SpoolEndpoint> replicas = object.replicas().stream()
                 .sorted(Comparator.comparingDouble(replica -> getUsedFraction(nodes.getNode(replica), 0)))
                 .toList();
-        RemoteSpoolNode source = nodes.getNode(replicas.getLast());
+        return planMove(object, replicas, acceptable).or(() -> planMove(object, replicas.reversed(), acceptable));
+}
+
+/** Moves the last of {@code replicas}. */
+private Optional<Move> planMove(SavedObject object, List<SpoolEndpoint> replicas, Predicate<RemoteSpoolNode> acceptable) {
+RemoteSpoolNode source = nodes.getNode(replicas.getLast());
         if (getUsedFraction(source, 0) <= MIN_SOURCE_FRACTION) {
             return Optional.empty();
         }
         long sizeBytes = object.sizeBytes();
-        double maxFraction = getUsedFraction(source, -sizeBytes) - MIN_FRACTION_DIFFERENCE;
+        double maxFraction = getUsedFraction(source, -sizeBytes) - minFractionDifference;
         List<SpoolEndpoint> kept = replicas.subList(0, 1);
         Optional<RemoteSpoolNode> target = nodes.getWritable().stream()
                 .filter(node -> getUsedFraction(node, sizeBytes) <= maxFraction
