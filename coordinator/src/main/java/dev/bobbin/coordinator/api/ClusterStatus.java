@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderHttpAddress the {@code host:port} of the last known leader
  * @param unavailableReason why queries cannot run at present, or null if they can
  * @param threadCount the task threads of the workers that accept attempts
+ * @param desiredThreadCount the task threads that an autoscaler should provide
  */
 public record ClusterStatus(
         String clusterId,
@@ -22,7 +23,7 @@ public record ClusterStatus(
         int runningQueryCount,
         int threadCount,
         int runningAttemptCount,
-        int pendingTaskCount,
+        int pendingTaskCount, int desiredThreadCount,
         long spoolCapacityBytes,
         long spoolUsedBytes,
         long spoolReservedBytes,

@@ -275,7 +275,7 @@ final class ScriptedCluster implements AutoCloseable {
                             0,
                             threadCount,
                             0,
-                            0,
+                            0, 0,
                             1000,
                             250,
                             0,

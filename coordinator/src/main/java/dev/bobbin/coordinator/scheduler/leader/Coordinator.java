@@ -120,7 +120,7 @@ public final class Coordinator {
                 appliedTerm,
                 findLeaderHttpAddress(),
                 standbyReason,
-                0,
+                0, 0,
                 0,
                 0,
                 0,

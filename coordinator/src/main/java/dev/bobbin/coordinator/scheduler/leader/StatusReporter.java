@@ -150,7 +150,13 @@ final class StatusReporter {
         return new QueryDetails(createStatus(query), stages, attempts);
     }
 
-    ClusterStatus createClusterStatus(List<NodeStatus> standbys) {
+    /** Any live query needs a thread, since it cannot be planned without a worker. */
+private int estimateDesiredThreadCount() {
+double threadCount = queries.getRunning().stream().mapToDouble(tasks::estimateThreadDemand).sum();
+return Math.max(queries.getAll().isEmpty() ? 0 : 1, (int) Math.ceil(threadCount));
+}
+
+ClusterStatus createClusterStatus(List<NodeStatus> standbys) {
         SchedulerSettings settings = context.getSettings();
         List<NodeStatus> nodes = new ArrayList<>();
         String host = settings.httpAddress().host();
@@ -179,7 +185,7 @@ final class StatusReporter {
                 workers.getAll().stream()
                         .mapToInt(worker -> worker.getAttemptCount())
                         .sum(),
-                queries.getRunning().stream().mapToInt(tasks::countQueuedTasks).sum(),
+                queries.getRunning().stream().mapToInt(tasks::countQueuedTasks).sum(), estimateDesiredThreadCount(),
                 capacity.getCapacityBytes(),
                 spool.getNodes().getAll().stream()
                         .filter(RemoteSpoolNode::isReachable)

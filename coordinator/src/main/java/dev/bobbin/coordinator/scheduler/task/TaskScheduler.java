@@ -135,7 +135,11 @@ public void failStalledAttempts() {
         return registry.getStages(run).get(stageId).getExpectedWinners();
     }
 
-    public int countQueuedTasks(QueryRun run) {
+    public double estimateThreadDemand(QueryRun run) {
+return run.isWaiting() ? 0 : registry.getStages(run).stream().filter(StageRun::isRunnable).mapToDouble(ThreadDemand::estimateThreadCount).sum();
+}
+
+public int countQueuedTasks(QueryRun run) {
         return registry.countQueuedTasks(run);
     }
 
