@@ -1,5 +1,7 @@
 package dev.bobbin.cli.embedded;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.collect.Lists;
 import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.type.Type;
@@ -54,7 +56,16 @@ final class LocalExchange implements SavedStages {
         indexes.keySet().retainAll(stageIds);
     }
 
-    private List<TaskOutput> getOutputs(int stageId) {
+    int computeChecksum(int stageId) {
+Hasher hasher = Hashing.crc32c().newHasher();
+for (TaskOutput output : getOutputs(stageId)) {
+hasher.putInt(output.blocks().size());
+output.blocks().forEach(block -> hasher.putInt(block.partition()).putBytes(block.data().duplicate()));
+}
+return hasher.hash().asInt();
+}
+
+private List<TaskOutput> getOutputs(int stageId) {
         return Objects.requireNonNull(stages.get(stageId), "The stage is not saved or was released");
     }
 

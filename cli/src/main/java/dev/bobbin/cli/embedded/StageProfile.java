@@ -12,6 +12,7 @@ import java.util.List;
 /**
  * The measurements of one stage. {@code toString} lists its operators with their rows and time, inputs included.
  *
+ * @param outputChecksum covers the bytes, partitions and order of all blocks
  * @param operators the statistics of every operator of every task
  */
 public record StageProfile(
@@ -20,7 +21,7 @@ public record StageProfile(
         long wallNanos,
         long cpuNanos,
         long outputRowCount,
-        long outputBytes,
+        long outputBytes, int outputChecksum,
         List<OperatorStatistics> operators) {
     @Override
     public String toString() {

@@ -1,5 +1,12 @@
 package dev.bobbin.testing.format;
 
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import dev.bobbin.plan.node.Materialize;
+import dev.bobbin.plan.node.BloomTest;
+import org.junit.jupiter.api.Test;
+import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.TableWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.serialization.Format;
@@ -15,6 +22,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FormatVersionTest {
     private static final Path DIRECTORY = Path.of("src/test/resources/formats");
     private static final String VERSION_PREFIX = "version ";
+
+private static OperatorSamples operatorSamples;
+
+@BeforeAll
+static void executeOperatorSamples(@TempDir Path directory) { operatorSamples = new OperatorSamples(directory); }
+
 
     @ParameterizedTest
     @EnumSource
@@ -45,7 +58,17 @@ class FormatVersionTest {
                 .contains("| `%s` | %d |".formatted(format.getName(), format.getVersion()));
     }
 
-    private static Stream<String> describeFormat(Format format) {
+    /** A table's files are named by their attempt, so no retry reproduces the output of {@link TableWrite}. The other two reach no task. */
+@Test
+void theOperatorSamplesCoverEveryOperator() {
+assertThat(streamRecordClasses(PlanNode.class).filter(type -> !operatorSamples.containsOperator(type))).containsExactlyInAnyOrder(TableWrite.class, Materialize.class, BloomTest.class);
+}
+
+private static Stream<Class<?>> streamRecordClasses(Class<?> type) {
+return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(FormatVersionTest::streamRecordClasses) : Stream.of(type);
+}
+
+private static Stream<String> describeFormat(Format format) {
         return switch (format) {
             case RPC -> Stream.concat(RecordSchemas.describeRecords(format), Samples.describeRecordEncoding());
             case LOG, PLAN, WORKER_CONTROL, SPOOL_CONTROL -> RecordSchemas.describeRecords(format);
@@ -54,6 +77,7 @@ class FormatVersionTest {
             case PARTITION_HASH -> Samples.describeHashes();
             case BLOCK_ENCODING -> Samples.describeBlocks();
             case AGGREGATE_STATE -> Samples.describeAggregateStates();
+case OPERATOR_OUTPUT -> operatorSamples.describeOutputs();
         };
     }
 }
