@@ -10,4 +10,4 @@
 - **Cost:** Repair and compaction are sure of 2.5% of a node instead of 5%. Other large queries still wait, for up to 30 s, and so do small
   ones once their own output has filled the extra space.
 - **Test:** `SpoolCapacityTest.stageOutputOfOneUserDelaysNoSmallQueryOfAnother`,
-  `WriteFaultTest.aSmallQueryCanWriteToANodeThatALargeOneHasFilled`. `stageOutputOfOneUserDelaysNoLargeQueryOfAnother` is an expected failure.
+  `WriteFaultTest.aSmallQueryCanWriteToANodeThatALargeOneHasFilled`. `stageOutputThatBarelyExceedsTheSpoolDelaysNoLargeQueryOfAnother` is an expected failure.

@@ -1,8 +1,8 @@
 package dev.bobbin.cli.embedded;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.common.collect.Lists;
 import dev.bobbin.core.codec.BlockSource;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
@@ -57,15 +57,17 @@ final class LocalExchange implements SavedStages {
     }
 
     int computeChecksum(int stageId) {
-Hasher hasher = Hashing.crc32c().newHasher();
-for (TaskOutput output : getOutputs(stageId)) {
-hasher.putInt(output.blocks().size());
-output.blocks().forEach(block -> hasher.putInt(block.partition()).putBytes(block.data().duplicate()));
-}
-return hasher.hash().asInt();
-}
+        Hasher hasher = Hashing.crc32c().newHasher();
+        for (TaskOutput output : getOutputs(stageId)) {
+            hasher.putInt(output.blocks().size());
+            output.blocks()
+                    .forEach(block -> hasher.putInt(block.partition())
+                            .putBytes(block.data().duplicate()));
+        }
+        return hasher.hash().asInt();
+    }
 
-private List<TaskOutput> getOutputs(int stageId) {
+    private List<TaskOutput> getOutputs(int stageId) {
         return Objects.requireNonNull(stages.get(stageId), "The stage is not saved or was released");
     }
 

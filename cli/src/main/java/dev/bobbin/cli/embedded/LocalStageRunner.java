@@ -74,7 +74,8 @@ record LocalStageRunner(
                 System.nanoTime() - startNanos,
                 results.stream().mapToLong(TaskResult::cpuNanos).sum(),
                 Arrays.stream(exchange.getTaskRowCounts(stage.id())).sum(),
-                Arrays.stream(exchange.getTaskSizesBytes(stage.id())).sum(), exchange.computeChecksum(stage.id()),
+                Arrays.stream(exchange.getTaskSizesBytes(stage.id())).sum(),
+                exchange.computeChecksum(stage.id()),
                 results.stream().flatMap(result -> result.operators().stream()).toList());
     }
 

@@ -21,7 +21,8 @@ public record StageProfile(
         long wallNanos,
         long cpuNanos,
         long outputRowCount,
-        long outputBytes, int outputChecksum,
+        long outputBytes,
+        int outputChecksum,
         List<OperatorStatistics> operators) {
     @Override
     public String toString() {

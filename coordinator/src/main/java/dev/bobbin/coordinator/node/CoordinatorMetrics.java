@@ -45,7 +45,7 @@ final class CoordinatorMetrics {
         registerGauge("queries.running", status, ClusterStatus::runningQueryCount);
         registerGauge("worker.threads", status, ClusterStatus::threadCount);
         registerGauge("worker.threads.desired", status, ClusterStatus::desiredThreadCount);
-registerGauge("attempts.running", status, ClusterStatus::runningAttemptCount);
+        registerGauge("attempts.running", status, ClusterStatus::runningAttemptCount);
         registerGauge("tasks.pending", status, ClusterStatus::pendingTaskCount);
         registerGauge("spool.capacity.bytes", status, cluster -> (double) cluster.spoolCapacityBytes());
         registerGauge("spool.used.bytes", status, cluster -> (double) cluster.spoolUsedBytes());

@@ -77,13 +77,15 @@ public record Task(
                 .toList();
     }
 
-    public int countMemoryFailures() { return countFailures(WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME)
-                        + countFailures(WorkerControlMessage.MEMORY_CONTENTION_ERROR_NAME);
+    public int countMemoryFailures() {
+        return countFailures(WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME)
+                + countFailures(WorkerControlMessage.MEMORY_CONTENTION_ERROR_NAME);
     }
 
     /** Beside the attempts of other queries, a full heap is weaker evidence against a task. */
     boolean hasExhaustedMemoryRetries() {
-        return countFailures(WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME) >= MAX_OUT_OF_MEMORY_FAILURES || countMemoryFailures() >= MAX_FAILED_ATTEMPTS;
+        return countFailures(WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME) >= MAX_OUT_OF_MEMORY_FAILURES
+                || countMemoryFailures() >= MAX_FAILED_ATTEMPTS;
     }
 
     private int countFailures(String errorName) {

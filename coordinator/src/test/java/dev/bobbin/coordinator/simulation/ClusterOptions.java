@@ -1,12 +1,12 @@
 package dev.bobbin.coordinator.simulation;
 
-import java.util.function.IntToLongFunction;
 import dev.bobbin.core.id.QueryId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 
 /** The shape of a simulated cluster. The defaults have no random faults. */
 final class ClusterOptions {
@@ -28,9 +28,9 @@ final class ClusterOptions {
     boolean colocatedSpool;
 
     /** Multiplies the output size of each task by its index, without the planner's knowledge. */
-IntToLongFunction outputScale = _ -> 1;
+    IntToLongFunction outputScale = _ -> 1;
 
-int chunkBytes = 512 << 10;
+    int chunkBytes = 512 << 10;
     int maxNetworkDelayMillis = 1;
     int maxCommitDelayMillis = 2;
     int maxCatalogDelayMillis = 2;

@@ -183,33 +183,36 @@ class MachineChurnTest {
     }
 
     @Test
-void desiredThreadCountFollowsTheRemainingWork() {
-SimulatedCluster cluster = SimulatedCluster.start(options);
-SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1000, 20));
-cluster.events.runFor(1000);
-assertThat(cluster.getLeaderStatus().desiredThreadCount()).isOne();
-cluster.runUntilDone(client);
+    void desiredThreadCountFollowsTheRemainingWork() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1000, 20));
+        cluster.events.runFor(1000);
+        assertThat(cluster.getLeaderStatus().desiredThreadCount()).isOne();
+        cluster.runUntilDone(client);
 
-client = cluster.submit(QuerySpec.createChain(1, 200, 30_000));
-cluster.events.runFor(10_000);
-assertThat(cluster.getLeaderStatus().desiredThreadCount()).isBetween(100, 125);
-cluster.runUntilDone(client);
-assertThat(cluster.getLeaderStatus().desiredThreadCount()).isZero();
-}
+        client = cluster.submit(QuerySpec.createChain(1, 200, 30_000));
+        cluster.events.runFor(10_000);
+        assertThat(cluster.getLeaderStatus().desiredThreadCount()).isBetween(100, 125);
+        cluster.runUntilDone(client);
+        assertThat(cluster.getLeaderStatus().desiredThreadCount()).isZero();
+    }
 
-@Test
-void runningQueryUsesWorkersThatJoin() {
-QuerySpec spec = QuerySpec.createChain(2, 128, 10_000);
-SimulatedCluster growing = SimulatedCluster.start(options);
-growing.events.schedule(5000, () -> IntStream.range(0, 12).forEach(index -> new SimulatedWorker(growing, "added" + index, "rack0").start()));
-long growingMillis = growing.measureQueryMillis(growing.submit(spec));
-options.workerCount = 16;
-SimulatedCluster large = SimulatedCluster.start(options);
+    @Test
+    void runningQueryUsesWorkersThatJoin() {
+        QuerySpec spec = QuerySpec.createChain(2, 128, 10_000);
+        SimulatedCluster growing = SimulatedCluster.start(options);
+        growing.events.schedule(
+                5000,
+                () -> IntStream.range(0, 12)
+                        .forEach(index -> new SimulatedWorker(growing, "added" + index, "rack0").start()));
+        long growingMillis = growing.measureQueryMillis(growing.submit(spec));
+        options.workerCount = 16;
+        SimulatedCluster large = SimulatedCluster.start(options);
 
-assertThat((double) growingMillis).isLessThan(1.2 * large.measureQueryMillis(large.submit(spec)));
-}
+        assertThat((double) growingMillis).isLessThan(1.2 * large.measureQueryMillis(large.submit(spec)));
+    }
 
-static IntStream listSeeds() {
+    static IntStream listSeeds() {
         int firstSeed = Integer.getInteger("simulation.first-seed", 0);
         return IntStream.range(firstSeed, firstSeed + Integer.getInteger("simulation.seed-count", 24));
     }

@@ -1,12 +1,12 @@
 package dev.bobbin.coordinator.simulation;
 
-import dev.bobbin.core.id.AttemptId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -228,26 +228,29 @@ class QueryIsolationTest {
 
     /** The worker evicts the attempt that allocates fastest, which need not be the one that holds the uncounted memory. */
     @Test
-    
     void taskSurvivesEvictionsThatAnotherQueryCauses() {
         cluster.submit(QuerySpec.createChain(1, cluster.workers.size(), HOUR_MILLIS));
         cluster.events.runFor(10_000);
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
         for (SimulatedWorker worker : cluster.workers) {
-worker.repeat(1000, () -> {
-List<AttemptId> attemptIds = worker.getStartedAttemptIds();
-attemptIds.stream().filter(attemptId -> attemptIds.size() > 1 && attemptId.taskId().queryId().equals(client.queryId)).forEach(worker::evictAttempt);
-});
-}
-cluster.events.runFor(60_000);
-assertThat(cluster.measureQueryMillis(cluster.submit(QuerySpec.createChain(2, 8, 10)))).isLessThan(1000);
-cluster.submit(QuerySpec.createChain(1, 1000, 60_000));
+            worker.repeat(1000, () -> {
+                List<AttemptId> attemptIds = worker.getStartedAttemptIds();
+                attemptIds.stream()
+                        .filter(attemptId -> attemptIds.size() > 1
+                                && attemptId.taskId().queryId().equals(client.queryId))
+                        .forEach(worker::evictAttempt);
+            });
+        }
+        cluster.events.runFor(60_000);
+        assertThat(cluster.measureQueryMillis(cluster.submit(QuerySpec.createChain(2, 8, 10))))
+                .isLessThan(1000);
+        cluster.submit(QuerySpec.createChain(1, 1000, 60_000));
 
-cluster.events.runUntil("the evicted task", 2 * HOUR_MILLIS, client::isDone);
+        cluster.events.runUntil("the evicted task", 2 * HOUR_MILLIS, client::isDone);
 
-assertThat(client.failure).isNull();
-assertThat(client.status.statistics().failedAttemptCount()).isEqualTo(2);
-}
+        assertThat(client.failure).isNull();
+        assertThat(client.status.statistics().failedAttemptCount()).isEqualTo(2);
+    }
 
     @Test
     void taskThatRunsOutOfMemoryIsTriedOnTwoWorkersOnly() {

@@ -484,7 +484,10 @@ final class SimulatedWorker extends SimulatedProcess {
         if (stage.behavior() == Behavior.WRITES_FILES) {
             content = cluster.catalog.writeFile(attemptId, content);
         }
-        AttemptResult written = writeOutput(attempt, new StoredObject(stage.taskOutputBytes() * cluster.options.outputScale.applyAsLong(taskIndex), content));
+        AttemptResult written = writeOutput(
+                attempt,
+                new StoredObject(
+                        stage.taskOutputBytes() * cluster.options.outputScale.applyAsLong(taskIndex), content));
         return fails ? failure : written;
     }
 

@@ -1,7 +1,5 @@
 package dev.bobbin.coordinator.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
@@ -10,10 +8,12 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.spool.SpoolEndpoint;
 import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reservations and repair on a spool that is nearly full. */
 class SpoolCapacityTest {
@@ -130,67 +130,80 @@ class SpoolCapacityTest {
     }
 
     /** The stages are of one step, and their output is twice the capacity. */
-@ParameterizedTest
-@ValueSource(ints = {1, 3})
-void queryThatCannotFitFailsWithinATenthOfItsInput(int stageCount) { SimulatedCluster cluster = SimulatedCluster.start(options);
-List<Integer> stageIds = IntStream.range(0, stageCount).boxed().toList();
-SimulatedClient client = cluster.submit(new QuerySpec(1, List.of(
- stageIds.stream().map(id -> createStage(id, 600 / stageCount, List.of(), 1000)).toList(), List.of(StageSpec.of(stageCount, 1, stageIds, 10)))));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void queryThatCannotFitFailsWithinATenthOfItsInput(int stageCount) {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        List<Integer> stageIds = IntStream.range(0, stageCount).boxed().toList();
+        SimulatedClient client = cluster.submit(new QuerySpec(
+                1,
+                List.of(
+                        stageIds.stream()
+                                .map(id -> createStage(id, 600 / stageCount, List.of(), 1000))
+                                .toList(),
+                        List.of(StageSpec.of(stageCount, 1, stageIds, 10)))));
 
         cluster.runUntilDone(client);
 
         assertThat(client.failure.name()).isEqualTo("SPOOL_CAPACITY_EXCEEDED");
         assertThat(client.status.statistics().savedTaskCount()).isLessThan(60);
-assertThat(client.failure.message()).contains("1.2GB", "600.0MB");
-}
+        assertThat(client.failure.message()).contains("1.2GB", "600.0MB");
+    }
 
-/** The first tasks project five times the capacity, and all need five sixths of it. */
-@ParameterizedTest
-@ValueSource(ints = {1, 2, 3})
-void queryWhoseFirstTasksHaveAllOfItsOutputFinishes(int seed) {
-options.outputScale = taskIndex -> taskIndex < 250 ? 1000 : 1;
-SimulatedCluster cluster = SimulatedCluster.start(options, seed);
-SimulatedClient client = cluster.submit(QuerySpec.of(StageSpec.of(0, 1500, List.of(), 200), StageSpec.of(1, 1, List.of(0), 10)));
+    /** The first tasks project five times the capacity, and all need five sixths of it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void queryWhoseFirstTasksHaveAllOfItsOutputFinishes(int seed) {
+        options.outputScale = taskIndex -> taskIndex < 250 ? 1000 : 1;
+        SimulatedCluster cluster = SimulatedCluster.start(options, seed);
+        SimulatedClient client =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 1500, List.of(), 200), StageSpec.of(1, 1, List.of(0), 10)));
 
-cluster.runUntilDone(client);
+        cluster.runUntilDone(client);
 
-assertThat(client.failure).isNull();
-}
+        assertThat(client.failure).isNull();
+    }
 
-@Test
-void queriesThatOutgrowTheirReservationsAndFitOnlyInTurnBothFinish() {
-SimulatedCluster cluster = SimulatedCluster.start(options);
-for (int count = 0; count < 2; count++) {
-cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 2000), createStage(1, 200, List.of(0), 2000), StageSpec.of(2, 1, List.of(1), 300_000)));
-}
+    @Test
+    void queriesThatOutgrowTheirReservationsAndFitOnlyInTurnBothFinish() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        for (int count = 0; count < 2; count++) {
+            cluster.submit(QuerySpec.of(
+                    StageSpec.of(0, 1, List.of(), 2000),
+                    createStage(1, 200, List.of(0), 2000),
+                    StageSpec.of(2, 1, List.of(1), 300_000)));
+        }
 
-cluster.events.runFor(200_000);
-assertThat(cluster.clients).anySatisfy(client -> assertThat(client.status.waitReason()).matches("spool space that other queries use: a projected .*B needed, .*B free"));
-cluster.clients.forEach(cluster::runUntilDone);
+        cluster.events.runFor(200_000);
+        assertThat(cluster.clients)
+                .anySatisfy(client -> assertThat(client.status.waitReason())
+                        .matches("spool space that other queries use: a projected .*B needed, .*B free"));
+        cluster.clients.forEach(cluster::runUntilDone);
 
-assertThat(cluster.clients).allMatch(client -> client.failure == null);
-}
+        assertThat(cluster.clients).allMatch(client -> client.failure == null);
+    }
 
-/** Task output may take 95% of each node, and the query needs 93%. */
-@ParameterizedTest
-@CsvSource({"3, 3, 100", "4, 3, 100", "3, 2, 100", "6, 3, 100", "3, 3, 180", "4, 2, 250"})
-void queryThatNearlyFillsTheSpoolFinishes(int nodeCount, int rackCount, int firstNodeMegabytes) {
-options.spoolNodeCount = nodeCount;
-options.rackCount = rackCount;
-SimulatedCluster cluster = SimulatedCluster.start(options);
-cluster.spoolNodes.getFirst().capacityBytes = firstNodeMegabytes * MEGABYTE;
-cluster.events.runFor(1000);
-int taskCount = (int) (0.93 * (firstNodeMegabytes + 100 * (nodeCount - 1)) / 2);
-SimulatedClient client = cluster.submit(QuerySpec.of(createStage(0, taskCount, List.of(), 1000), StageSpec.of(1, 1, List.of(0), 10)));
+    /** Task output may take 95% of each node, and the query needs 93%. */
+    @ParameterizedTest
+    @CsvSource({"3, 3, 100", "4, 3, 100", "3, 2, 100", "6, 3, 100", "3, 3, 180", "4, 2, 250"})
+    void queryThatNearlyFillsTheSpoolFinishes(int nodeCount, int rackCount, int firstNodeMegabytes) {
+        options.spoolNodeCount = nodeCount;
+        options.rackCount = rackCount;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.spoolNodes.getFirst().capacityBytes = firstNodeMegabytes * MEGABYTE;
+        cluster.events.runFor(1000);
+        int taskCount = (int) (0.93 * (firstNodeMegabytes + 100 * (nodeCount - 1)) / 2);
+        SimulatedClient client = cluster.submit(
+                QuerySpec.of(createStage(0, taskCount, List.of(), 1000), StageSpec.of(1, 1, List.of(0), 10)));
 
-cluster.runUntilDone(client);
+        cluster.runUntilDone(client);
 
-assertThat(client.failure).isNull();
-}
+        assertThat(client.failure).isNull();
+    }
 
     @Test
     void victimIsTheQueryOverItsReservationAndNotTheLargest() {
-options.properties.put("query.max-queued-time", "1m");
+        options.properties.put("query.max-queued-time", "1m");
         SimulatedCluster cluster = SimulatedCluster.start(options);
         SimulatedClient largest = cluster.submit(QuerySpec.of(createStage(0, 240, List.of(), 1000)));
         SimulatedClient overrunning = cluster.submit(QuerySpec.of(
@@ -285,14 +298,25 @@ options.properties.put("query.max-queued-time", "1m");
         assertThat(client.failure.message()).startsWith("The spool is too small");
     }
 
-    @ParameterizedTest @ValueSource(ints = {145, 200}) void stageOutputOfOneUserDelaysNoSmallQueryOfAnother(int outputMegabytes) {
+    @ParameterizedTest
+    @ValueSource(ints = {145, 200})
+    void stageOutputOfOneUserDelaysNoSmallQueryOfAnother(int outputMegabytes) {
         assertQueryRunsOnFullSpool(
                 QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withOutputBytes(2 * MEGABYTE)), outputMegabytes);
     }
 
-    @Test void stageOutputOfOneUserDelaysNoLargeQueryOfAnother() { assertQueryRunsOnFullSpool(QuerySpec.of(createStage(0, 20, List.of(), 10), StageSpec.of(1, 1, List.of(0), 10)), 200); }
+    @Test
+    void stageOutputOfOneUserDelaysNoLargeQueryOfAnother() {
+        assertQueryRunsOnFullSpool(
+                QuerySpec.of(createStage(0, 20, List.of(), 10), StageSpec.of(1, 1, List.of(0), 10)), 200);
+    }
 
-@Test @ExpectedFailure("stage-output-fills-spool") void stageOutputThatBarelyExceedsTheSpoolDelaysNoLargeQueryOfAnother() { assertQueryRunsOnFullSpool(QuerySpec.of(createStage(0, 20, List.of(), 10), StageSpec.of(1, 1, List.of(0), 10)), 145); }
+    @Test
+    @ExpectedFailure("stage-output-fills-spool")
+    void stageOutputThatBarelyExceedsTheSpoolDelaysNoLargeQueryOfAnother() {
+        assertQueryRunsOnFullSpool(
+                QuerySpec.of(createStage(0, 20, List.of(), 10), StageSpec.of(1, 1, List.of(0), 10)), 145);
+    }
 
     private void assertQueryRunsOnFullSpool(QuerySpec spec, int outputMegabytes) {
         options.properties.remove("query.max-result-fraction");

@@ -27,8 +27,8 @@ public enum Format {
     PARTITION_HASH(3),
     BLOCK_ENCODING(3),
     AGGREGATE_STATE(4),
-/** The stages of a query, and the values, order and blocks of each task's output, which a retry on another build must reproduce. */
-OPERATOR_OUTPUT(1);
+    /** The stages of a query, and the values, order and blocks of each task's output, which a retry on another build must reproduce. */
+    OPERATOR_OUTPUT(1);
 
     private final int version;
 

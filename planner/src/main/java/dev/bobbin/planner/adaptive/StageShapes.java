@@ -1,5 +1,6 @@
 package dev.bobbin.planner.adaptive;
 
+import com.google.common.primitives.Doubles;
 import dev.bobbin.plan.stage.PlanningLimits;
 import java.util.stream.Stream;
 
@@ -66,6 +67,22 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
     /** The task budget if the session sets {@code max_task_input_size}. */
     static final int MAX_TASK_COUNT = 100_000;
 
+    /**
+     * A long stage is planned so that this many times the threads can share it equally. A plan that followed the live workers instead would
+     * let a fault change the result ({@code journal/machine-churn.md}).
+     */
+    private static final int GROWTH_FACTOR = 4;
+
+    /** A stage with less work for each thread ends before a worker can start. */
+    private static final double MIN_LONG_STAGE_THREAD_WORK = 20_000_000;
+
+    /** Four equal waves, of which the last is halved twice. A long stage gets them if it then has at most {@link #MAX_GROWTH_BLOCK_COUNT} blocks. */
+    private static final int GROWTH_WAVE_COUNT = GROWTH_FACTOR + 2;
+
+    private static final long MAX_GROWTH_BLOCK_COUNT = MAX_BLOCK_COUNT / 4;
+    private static final int MAX_GROWTH_PARTITION_COUNT = 1024;
+    private static final double MIN_GROWTH_PARTITION_ROW_COUNT = 1_000_000;
+
     /** The work of one spool request, for the worker, the spool node and the network. */
     private static final long REQUEST_WORK = 1200;
 
@@ -101,9 +118,12 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
                 1,
                 budget.threadCount());
         double threadWork = Math.max(1, work / waveSize);
+        double waveCount = threadWork < MIN_LONG_STAGE_THREAD_WORK
+                ? equalWaveCount
+                : GROWTH_FACTOR * Math.ceil(Math.max(equalWaveCount, 1 / (maxTaskFraction * waveSize)) / GROWTH_FACTOR);
         return TaskWaves.taper(
                 waveSize,
-                (int) Math.min(equalWaveCount, Math.sqrt(threadWork / budget.fixedWork())),
+                (int) Math.min(waveCount, Math.sqrt(threadWork / budget.fixedWork())),
                 budget.maxTaskCount() / waveSize,
                 Math.max(minTailTaskWork, MIN_TAIL_TO_FIXED_WORK_RATIO * budget.fixedWork()) / threadWork,
                 maxTaskFraction * waveSize);
@@ -132,11 +152,16 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
             return MAX_TASK_COUNT;
         }
         double blockBudget = Math.min(MAX_BLOCK_COUNT, CostModel.estimateSavedBytes(output) / TARGET_BLOCK_BYTES);
-        int minWaveCount = Math.clamp(
-                MAX_EXTRA_WAVE_BLOCK_COUNT / partitionCount / limits.width(),
-                MIN_BUDGETED_WAVE_COUNT,
-                MIN_BUDGETED_WAVE_COUNT + 1);
+        boolean plansForGrowth = output.work() >= MIN_LONG_STAGE_THREAD_WORK * limits.width()
+                && (long) GROWTH_WAVE_COUNT * limits.width() * partitionCount <= MAX_GROWTH_BLOCK_COUNT;
+        int minWaveCount = plansForGrowth
+                ? GROWTH_WAVE_COUNT
+                : Math.clamp(
+                        MAX_EXTRA_WAVE_BLOCK_COUNT / partitionCount / limits.width(),
+                        MIN_BUDGETED_WAVE_COUNT,
+                        MIN_BUDGETED_WAVE_COUNT + 1);
         int waveCount = partitionCount <= PARTITIONS_PER_THREAD * limits.width()
+                        || partitionCount <= 1 << toPartitionBits(getGrowthPartitionCount(output.rowCount()))
                 ? MAX_WAVE_COUNT
                 : Math.clamp((long) (blockBudget / partitionCount / limits.width()), minWaveCount, MAX_WAVE_COUNT);
         return Math.max(MIN_TASK_BUDGET, waveCount * limits.width());
@@ -183,9 +208,18 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
         double forFrames =
                 Long.highestOneBit((long) (limits.taskMemoryBytes() * OUTPUT_BUFFER_FRACTION / MIN_FRAME_BYTES));
         double maxCount = Math.min(forFrames, 1 << MAX_PARTITION_BITS);
-        return toPartitionBits(Math.max(
+        double forGrowth = Math.min(getGrowthPartitionCount(rowCount), maxCount);
+        return toPartitionBits(Doubles.max(
                 forParallelism,
+                forGrowth,
                 forMemory > FULL_SPILL_FACTOR * maxCount ? maxCount / 2 : Math.min(forMemory, maxCount)));
+    }
+
+    private double getGrowthPartitionCount(double rowCount) {
+        return Doubles.min(
+                (double) GROWTH_FACTOR * PARTITIONS_PER_THREAD * limits.width(),
+                rowCount / MIN_GROWTH_PARTITION_ROW_COUNT,
+                MAX_GROWTH_PARTITION_COUNT);
     }
 
     /** Reduces {@code partitionBits} for a stage whose input forces more tasks on it than the block budget allows. */

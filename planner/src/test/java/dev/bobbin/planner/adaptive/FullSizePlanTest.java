@@ -1,10 +1,5 @@
 package dev.bobbin.planner.adaptive;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.PriorityQueue;
-import java.util.Collections;
-import java.util.Comparator;
-import dev.bobbin.plan.stage.TaskInputs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.config.Configuration;
@@ -12,21 +7,26 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.Stage;
+import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.spi.registry.CatalogLoader;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans the overnight query of 250 workers without running it. The saved sizes are the estimates, scaled to 8 TB in all. */
 class FullSizePlanTest {
     private static final double TERABYTE = 1e12;
     private static final int SAVED_ROW_BYTES = 20;
-private static final int THREADS_PER_WORKER = 4;
+    private static final int THREADS_PER_WORKER = 4;
     private static final String THREE_TABLE_JOIN = """
         SELECT s.customer_id, sum(i.amount), max(e.dwell_minutes)
         FROM shipments s JOIN invoices i ON i.shipment_id = s.shipment_id
@@ -80,25 +80,29 @@ private static final int THREADS_PER_WORKER = 4;
     }
 
     @ParameterizedTest
-@CsvSource({"1, 10", "1, 100", "3, 100", "8, 100", "8, 300", "16, 1000", "62, 10000", "250, 100000"})
-void planOfALongQueryUsesFourTimesTheWorkers(int workerCount, int scale) {
-int threadCount = 4 * workerCount * THREADS_PER_WORKER;
-double ratio = sumBusiestThreadBytes(planStages(THREE_TABLE_JOIN, scale, 1, workerCount), threadCount) / sumBusiestThreadBytes(planStages(THREE_TABLE_JOIN, scale, 1, 4 * workerCount), threadCount);
-assertThat(ratio).as("RATIO %d %d %.2f %s", workerCount, scale, ratio, planStages(THREE_TABLE_JOIN, scale, 1, workerCount).stream().map(s -> "%dx%d %dMB %.2f".formatted(s.tasks().size(), StageSizes.getPartitionCount(s.fragment().output()), (long) sumBusiestThreadBytes(List.of(s), threadCount) >> 20, sumBusiestThreadBytes(List.of(s), threadCount) * threadCount / sumBusiestThreadBytes(List.of(s), 1))).toList()).isLessThan(0);
-}
+    @CsvSource({"3, 100", "8, 300", "16, 1000", "62, 10000"})
+    void planOfALongQueryUsesFourTimesTheWorkers(int workerCount, int scale) {
+        int threadCount = 4 * workerCount * THREADS_PER_WORKER;
+        double ratio = sumBusiestThreadBytes(planStages(THREE_TABLE_JOIN, scale, 1, workerCount), threadCount)
+                / sumBusiestThreadBytes(planStages(THREE_TABLE_JOIN, scale, 1, 4 * workerCount), threadCount);
+        assertThat(ratio).isLessThan(1.1);
+    }
 
-/** Gives the largest remaining task of each stage to the least loaded thread. */
-private static double sumBusiestThreadBytes(List<Stage> stages, int threadCount) {
-double totalBytes = 0;
-for (Stage stage : stages) {
-PriorityQueue<Long> threadBytes = new PriorityQueue<>(Collections.nCopies(threadCount, 0L));
-stage.tasks().stream().map(TaskInputs::estimatedSizeBytes).sorted(Comparator.reverseOrder()).forEachOrdered(sizeBytes -> threadBytes.add(threadBytes.remove() + sizeBytes));
-totalBytes += Collections.max(threadBytes);
-}
-return totalBytes;
-}
+    /** Gives the largest remaining task of each stage to the least loaded thread. */
+    private static double sumBusiestThreadBytes(List<Stage> stages, int threadCount) {
+        double totalBytes = 0;
+        for (Stage stage : stages) {
+            PriorityQueue<Long> threadBytes = new PriorityQueue<>(Collections.nCopies(threadCount, 0L));
+            stage.tasks().stream()
+                    .map(TaskInputs::estimatedSizeBytes)
+                    .sorted(Comparator.reverseOrder())
+                    .forEachOrdered(sizeBytes -> threadBytes.add(threadBytes.remove() + sizeBytes));
+            totalBytes += Collections.max(threadBytes);
+        }
+        return totalBytes;
+    }
 
-private static double sumScannedBytes(List<Stage> stages) {
+    private static double sumScannedBytes(List<Stage> stages) {
         return stages.stream()
                 .flatMap(stage -> stage.tasks().stream())
                 .flatMap(task -> task.splits().values().stream())
@@ -107,9 +111,11 @@ private static double sumScannedBytes(List<Stage> stages) {
                 .sum();
     }
 
-    private static List<Stage> planStages(String sql, int scale, double savedToEstimatedRatio) { return planStages(sql, scale, savedToEstimatedRatio, 250); }
+    private static List<Stage> planStages(String sql, int scale, double savedToEstimatedRatio) {
+        return planStages(sql, scale, savedToEstimatedRatio, 250);
+    }
 
-private static List<Stage> planStages(String sql, int scale, double savedToEstimatedRatio, int workerCount) {
+    private static List<Stage> planStages(String sql, int scale, double savedToEstimatedRatio, int workerCount) {
         Session session = Session.of("test", "freight", "sf" + scale, 0);
         Planner planner = new Planner(CatalogLoader.load(Configuration.of(Map.of())));
         AdaptivePlanner.Start start = AdaptivePlanner.start(

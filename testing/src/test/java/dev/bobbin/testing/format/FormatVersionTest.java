@@ -1,20 +1,20 @@
 package dev.bobbin.testing.format;
 
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
-import dev.bobbin.plan.node.Materialize;
-import dev.bobbin.plan.node.BloomTest;
-import org.junit.jupiter.api.Test;
-import dev.bobbin.plan.node.PlanNode;
-import dev.bobbin.plan.node.TableWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.serialization.Format;
+import dev.bobbin.plan.node.BloomTest;
+import dev.bobbin.plan.node.Materialize;
+import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.TableWrite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -23,11 +23,12 @@ class FormatVersionTest {
     private static final Path DIRECTORY = Path.of("src/test/resources/formats");
     private static final String VERSION_PREFIX = "version ";
 
-private static OperatorSamples operatorSamples;
+    private static OperatorSamples operatorSamples;
 
-@BeforeAll
-static void executeOperatorSamples(@TempDir Path directory) { operatorSamples = new OperatorSamples(directory); }
-
+    @BeforeAll
+    static void executeOperatorSamples(@TempDir Path directory) {
+        operatorSamples = new OperatorSamples(directory);
+    }
 
     @ParameterizedTest
     @EnumSource
@@ -59,16 +60,19 @@ static void executeOperatorSamples(@TempDir Path directory) { operatorSamples = 
     }
 
     /** A table's files are named by their attempt, so no retry reproduces the output of {@link TableWrite}. The other two reach no task. */
-@Test
-void theOperatorSamplesCoverEveryOperator() {
-assertThat(streamRecordClasses(PlanNode.class).filter(type -> !operatorSamples.containsOperator(type))).containsExactlyInAnyOrder(TableWrite.class, Materialize.class, BloomTest.class);
-}
+    @Test
+    void theOperatorSamplesCoverEveryOperator() {
+        assertThat(streamRecordClasses(PlanNode.class).filter(type -> !operatorSamples.containsOperator(type)))
+                .containsExactlyInAnyOrder(TableWrite.class, Materialize.class, BloomTest.class);
+    }
 
-private static Stream<Class<?>> streamRecordClasses(Class<?> type) {
-return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(FormatVersionTest::streamRecordClasses) : Stream.of(type);
-}
+    private static Stream<Class<?>> streamRecordClasses(Class<?> type) {
+        return type.isSealed()
+                ? Stream.of(type.getPermittedSubclasses()).flatMap(FormatVersionTest::streamRecordClasses)
+                : Stream.of(type);
+    }
 
-private static Stream<String> describeFormat(Format format) {
+    private static Stream<String> describeFormat(Format format) {
         return switch (format) {
             case RPC -> Stream.concat(RecordSchemas.describeRecords(format), Samples.describeRecordEncoding());
             case LOG, PLAN, WORKER_CONTROL, SPOOL_CONTROL -> RecordSchemas.describeRecords(format);
@@ -77,7 +81,7 @@ private static Stream<String> describeFormat(Format format) {
             case PARTITION_HASH -> Samples.describeHashes();
             case BLOCK_ENCODING -> Samples.describeBlocks();
             case AGGREGATE_STATE -> Samples.describeAggregateStates();
-case OPERATOR_OUTPUT -> operatorSamples.describeOutputs();
+            case OPERATOR_OUTPUT -> operatorSamples.describeOutputs();
         };
     }
 }

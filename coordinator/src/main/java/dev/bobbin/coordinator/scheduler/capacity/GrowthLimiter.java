@@ -1,9 +1,10 @@
 package dev.bobbin.coordinator.scheduler.capacity;
 
 import static dev.bobbin.core.config.Units.formatSize;
-import dev.bobbin.coordinator.scheduler.term.LeaderContext;
+
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
+import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,41 +14,50 @@ import java.util.Map;
  * together. As in the banker's algorithm, the query with the least output left goes first, so one query always runs.
  */
 public final class GrowthLimiter {
-/** This fraction of the capacity is left for the attempts that a suspended query has running. */
-private static final double MARGIN_FRACTION = 0.15;
+    /** This fraction of the capacity is left for the attempts that a suspended query has running. */
+    private static final double MARGIN_FRACTION = 0.15;
 
-private final LeaderContext context;
-private final LiveQueries queries;
-private final SpoolCapacity capacity;
-private final Map<QueryRun, Long> waitStartMillis = new HashMap<>();
+    private final LeaderContext context;
+    private final LiveQueries queries;
+    private final SpoolCapacity capacity;
+    private final Map<QueryRun, Long> waitStartMillis = new HashMap<>();
 
-public GrowthLimiter(LeaderContext context, LiveQueries queries, SpoolCapacity capacity) {
-this.context = context; this.queries = queries; this.capacity = capacity;
-}
+    public GrowthLimiter(LeaderContext context, LiveQueries queries, SpoolCapacity capacity) {
+        this.context = context;
+        this.queries = queries;
+        this.capacity = capacity;
+    }
 
-public void updateWaits() {
- waitStartMillis.keySet().removeIf(QueryRun::hasEnded);
- long availableBytes = capacity.getFreeBytes() + capacity.getConsumedBytes();
- long capacityBytes = capacity.getCapacityBytes();
- // The space that becomes available when the preceding queries end.
- long expectedBytes = 0;
- for (QueryRun run : queries.getRunning().stream().sorted(Comparator.comparingLong(SpoolCapacity::projectGrowthBytes)).toList()) {
-  long growthBytes = Math.min(SpoolCapacity.projectGrowthBytes(run), capacityBytes);
-  boolean shouldWait = availableBytes < MARGIN_FRACTION * capacityBytes && growthBytes > availableBytes
-    && growthBytes <= availableBytes + expectedBytes && !capacity.isSmall(growthBytes);
-  if (shouldWait && !hasWaitTimedOut(run)) {
-   run.startWaiting(QueryRun.WaitCause.PROJECTED_SPOOL_SPACE, "spool space that other queries use: a projected %s needed, %s free"
-     .formatted(formatSize(growthBytes), formatSize(Math.max(0, availableBytes))));
-  } else {
-   run.stopWaiting(QueryRun.WaitCause.PROJECTED_SPOOL_SPACE);
-  }
-  availableBytes -= growthBytes;
-  expectedBytes += growthBytes + SpoolCapacity.getNeededBytes(run);
- }
-}
+    public void updateWaits() {
+        waitStartMillis.keySet().removeIf(QueryRun::hasEnded);
+        long availableBytes = capacity.getFreeBytes() + capacity.getConsumedBytes();
+        long capacityBytes = capacity.getCapacityBytes();
+        // The space that becomes available when the preceding queries end.
+        long expectedBytes = 0;
+        for (QueryRun run : queries.getRunning().stream()
+                .sorted(Comparator.comparingLong(SpoolCapacity::projectGrowthBytes))
+                .toList()) {
+            long growthBytes = Math.min(SpoolCapacity.projectGrowthBytes(run), capacityBytes);
+            boolean shouldWait = availableBytes < MARGIN_FRACTION * capacityBytes
+                    && growthBytes > availableBytes
+                    && growthBytes <= availableBytes + expectedBytes
+                    && !capacity.isSmall(growthBytes);
+            if (shouldWait && !hasWaitTimedOut(run)) {
+                run.startWaiting(
+                        QueryRun.WaitCause.PROJECTED_SPOOL_SPACE,
+                        "spool space that other queries use: a projected %s needed, %s free"
+                                .formatted(formatSize(growthBytes), formatSize(Math.max(0, availableBytes))));
+            } else {
+                run.stopWaiting(QueryRun.WaitCause.PROJECTED_SPOOL_SPACE);
+            }
+            availableBytes -= growthBytes;
+            expectedBytes += growthBytes + SpoolCapacity.getNeededBytes(run);
+        }
+    }
 
-/** {@code query.max-queued-time} after its first wait, a query runs on, and {@link SpaceShortages} decides. */
-private boolean hasWaitTimedOut(QueryRun run) {
- return context.getMillis() - waitStartMillis.computeIfAbsent(run, _ -> context.getMillis()) >= context.getSettings().maxQueuedMillis();
-}
+    /** {@code query.max-queued-time} after its first wait, a query runs on, and {@link SpaceShortages} decides. */
+    private boolean hasWaitTimedOut(QueryRun run) {
+        return context.getMillis() - waitStartMillis.computeIfAbsent(run, _ -> context.getMillis())
+                >= context.getSettings().maxQueuedMillis();
+    }
 }

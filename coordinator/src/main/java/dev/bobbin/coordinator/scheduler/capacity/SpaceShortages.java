@@ -1,7 +1,7 @@
 package dev.bobbin.coordinator.scheduler.capacity;
 
-import dev.bobbin.spool.SpaceLimits;
 import static dev.bobbin.core.config.Units.formatSize;
+
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
@@ -10,6 +10,7 @@ import dev.bobbin.coordinator.scheduler.term.OutageTimer;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogRecord.StageReleased;
 import dev.bobbin.coordinator.state.StageState;
+import dev.bobbin.spool.SpaceLimits;
 import java.util.Comparator;
 import java.util.Optional;
 
@@ -62,21 +63,26 @@ public final class SpaceShortages {
         }
     }
 
+    /** Returns the size of one replica of the most output that the spool could hold without any other query. */
+    public long getMaxOutputBytes() {
+        return (long) (SpaceLimits.SMALL_QUERY_FRACTION
+                * capacity.findInstalledBytes().orElse(Long.MAX_VALUE)
+                / ClusterState.REPLICA_COUNT);
+    }
 
-/** Returns the size of one replica of the most output that the spool could hold without any other query. */
-public long getMaxOutputBytes() {
-return (long) (SpaceLimits.SMALL_QUERY_FRACTION * capacity.findInstalledBytes().orElse(Long.MAX_VALUE) / ClusterState.REPLICA_COUNT);
-}
+    public boolean mayBeOversized(QueryRun run) {
+        return SpoolCapacity.projectNeededBytes(run.getState()) / ClusterState.REPLICA_COUNT > getMaxOutputBytes();
+    }
 
-public boolean mayBeOversized(QueryRun run) {
-return SpoolCapacity.projectNeededBytes(run.getState()) / ClusterState.REPLICA_COUNT > getMaxOutputBytes();
-}
-
-public void failOversizedQuery(QueryRun run) {
-context.failQuery(run.getId(), CoordinatorErrorCode.SPOOL_CAPACITY_EXCEEDED,
-"The spool is too small. The query needs a projected %s for two replicas of its output; the spool's capacity is %s"
-.formatted(formatSize((long) SpoolCapacity.projectNeededBytes(run.getState())), formatSize(capacity.estimateInstalledBytes())));
-}
+    public void failOversizedQuery(QueryRun run) {
+        context.failQuery(
+                run.getId(),
+                CoordinatorErrorCode.SPOOL_CAPACITY_EXCEEDED,
+                "The spool is too small. The query needs a projected %s for two replicas of its output; the spool's capacity is %s"
+                        .formatted(
+                                formatSize((long) SpoolCapacity.projectNeededBytes(run.getState())),
+                                formatSize(capacity.estimateInstalledBytes())));
+    }
 
     /** Releases the earliest stages of the oldest queries first, until {@code neededBytes} are freed. */
     private void releaseConsumedStages(long neededBytes) {

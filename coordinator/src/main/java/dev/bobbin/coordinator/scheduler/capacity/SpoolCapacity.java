@@ -179,7 +179,12 @@ public final class SpoolCapacity {
     }
 
     /** Returns the projected size of the unsaved output of those needed stages whose saved tasks are representative. */
-static long projectGrowthBytes(QueryRun run) { return (long) sumReplicatedBytes( run.getState().getStages(), stage -> stage.isNeeded() && stage.hasRepresentativeOutput() ? Math.max(0, stage.estimateOutputBytes() - stage.getSavedBytes()) : 0);
+    static long projectGrowthBytes(QueryRun run) {
+        return (long) sumReplicatedBytes(
+                run.getState().getStages(),
+                stage -> stage.isNeeded() && stage.hasRepresentativeOutput()
+                        ? Math.max(0, stage.estimateOutputBytes() - stage.getSavedBytes())
+                        : 0);
     }
 
     /** Returns the peak of this step or the next, assuming that the next writes as much as this one. */

@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.scheduler.leader;
 
-import dev.bobbin.coordinator.scheduler.capacity.GrowthLimiter;
 import dev.bobbin.coordinator.scheduler.CatalogChanges;
 import dev.bobbin.coordinator.scheduler.Connectivity;
 import dev.bobbin.coordinator.scheduler.Environment;
@@ -9,6 +8,7 @@ import dev.bobbin.coordinator.scheduler.ReplicatedLog;
 import dev.bobbin.coordinator.scheduler.SchedulerSettings;
 import dev.bobbin.coordinator.scheduler.capacity.AdmissionQueue;
 import dev.bobbin.coordinator.scheduler.capacity.EndedQueries;
+import dev.bobbin.coordinator.scheduler.capacity.GrowthLimiter;
 import dev.bobbin.coordinator.scheduler.capacity.SpaceShortages;
 import dev.bobbin.coordinator.scheduler.capacity.SpoolCapacity;
 import dev.bobbin.coordinator.scheduler.capacity.SpoolQuotas;
@@ -72,7 +72,7 @@ final class Leader {
     private final SpoolQuotas quotas;
     private final SpaceShortages shortages;
     private final GrowthLimiter growthLimiter;
-private final AdmissionQueue admissionQueue;
+    private final AdmissionQueue admissionQueue;
     private final TaskScheduler tasks;
     private final StatementStarter statementPlanner;
     private final StepPlanner stepPlanner;
@@ -108,7 +108,7 @@ private final AdmissionQueue admissionQueue;
         quotas = new SpoolQuotas(context, queries, endedQueries, capacity);
         shortages = new SpaceShortages(context, queries, capacity, endedQueries);
         growthLimiter = new GrowthLimiter(context, queries, capacity);
-admissionQueue = new AdmissionQueue(context, queries, capacity, quotas, endedQueries);
+        admissionQueue = new AdmissionQueue(context, queries, capacity, quotas, endedQueries);
         tasks = new TaskScheduler(context, queries, workers, spool, shortages, quotas, this::requestNextStep);
         workerMonitor = new WorkerMonitor(context, workers, tasks.getWorkerListener());
         reporter = new StatusReporter(context, queries, workers, spool, capacity, tasks, endedQueries);
@@ -234,7 +234,7 @@ admissionQueue = new AdmissionQueue(context, queries, capacity, quotas, endedQue
             statementQuota.releaseCleanedUpFiles();
             quotas.enforceQuotas();
             tasks.failOversizedQueries();
-growthLimiter.updateWaits();
+            growthLimiter.updateWaits();
             shortages.restoreHeadroom();
             tasks.failStalledAttempts();
             spool.getLogLossDetector().publishSequence();

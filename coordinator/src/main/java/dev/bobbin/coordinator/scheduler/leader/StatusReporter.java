@@ -151,12 +151,14 @@ final class StatusReporter {
     }
 
     /** Any live query needs a thread, since it cannot be planned without a worker. */
-private int estimateDesiredThreadCount() {
-double threadCount = queries.getRunning().stream().mapToDouble(tasks::estimateThreadDemand).sum();
-return Math.max(queries.getAll().isEmpty() ? 0 : 1, (int) Math.ceil(threadCount));
-}
+    private int estimateDesiredThreadCount() {
+        double threadCount = queries.getRunning().stream()
+                .mapToDouble(tasks::estimateThreadDemand)
+                .sum();
+        return Math.max(queries.getAll().isEmpty() ? 0 : 1, (int) Math.ceil(threadCount));
+    }
 
-ClusterStatus createClusterStatus(List<NodeStatus> standbys) {
+    ClusterStatus createClusterStatus(List<NodeStatus> standbys) {
         SchedulerSettings settings = context.getSettings();
         List<NodeStatus> nodes = new ArrayList<>();
         String host = settings.httpAddress().host();
@@ -185,7 +187,8 @@ ClusterStatus createClusterStatus(List<NodeStatus> standbys) {
                 workers.getAll().stream()
                         .mapToInt(worker -> worker.getAttemptCount())
                         .sum(),
-                queries.getRunning().stream().mapToInt(tasks::countQueuedTasks).sum(), estimateDesiredThreadCount(),
+                queries.getRunning().stream().mapToInt(tasks::countQueuedTasks).sum(),
+                estimateDesiredThreadCount(),
                 capacity.getCapacityBytes(),
                 spool.getNodes().getAll().stream()
                         .filter(RemoteSpoolNode::isReachable)

@@ -72,7 +72,7 @@ public final class QueryRun {
         RESUMPTION,
         ADMISSION,
         SPOOL_SPACE,
-PROJECTED_SPOOL_SPACE,
+        PROJECTED_SPOOL_SPACE,
         INPUT_REPLICA
     }
 

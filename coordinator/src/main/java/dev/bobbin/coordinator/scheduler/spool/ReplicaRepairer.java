@@ -171,7 +171,8 @@ final class ReplicaRepairer {
         if (!balancer.isUnbalanced()) {
             return;
         }
-        List<SavedObject> objects = context.getState().getQueries().stream() .filter(query -> query.hasEnded() || balancer.hasStrandedSpace())
+        List<SavedObject> objects = context.getState().getQueries().stream()
+                .filter(query -> query.hasEnded() || balancer.hasStrandedSpace())
                 .flatMap(ReplicaRepairer::streamNeededObjects)
                 .filter(object -> !object.replicas().isEmpty() && !isUnderReplicated(object))
                 .sorted(Comparator.comparingLong(SavedObject::sizeBytes).reversed())

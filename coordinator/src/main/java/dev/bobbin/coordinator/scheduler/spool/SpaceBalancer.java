@@ -22,21 +22,25 @@ final class SpaceBalancer {
     private static final double MIN_FRACTION_DIFFERENCE = 0.1;
 
     private final SpoolNodes nodes;
-private final boolean hasStrandedSpace;
-private final double minFractionDifference;
+    private final boolean hasStrandedSpace;
+    private final double minFractionDifference;
 
     /** The bytes that the planned moves add to each node; negative for a source. */
     private final Map<RemoteSpoolNode, Long> plannedBytes = new HashMap<>();
 
     SpaceBalancer(SpoolNodes nodes) {
         this.nodes = nodes;
-var writableBytes = nodes.getWritable().stream().mapToLong(RemoteSpoolNode::getWritableBytes).summaryStatistics();
-hasStrandedSpace = writableBytes.getMax() > writableBytes.getSum() - writableBytes.getMax();
-minFractionDifference = hasStrandedSpace ? 0 : MIN_FRACTION_DIFFERENCE;
-}
+        var writableBytes = nodes.getWritable().stream()
+                .mapToLong(RemoteSpoolNode::getWritableBytes)
+                .summaryStatistics();
+        hasStrandedSpace = writableBytes.getMax() > writableBytes.getSum() - writableBytes.getMax();
+        minFractionDifference = hasStrandedSpace ? 0 : MIN_FRACTION_DIFFERENCE;
+    }
 
-/** Returns whether one node has more free space than all others together, so that no write can use the excess. */
-boolean hasStrandedSpace() { return hasStrandedSpace; }
+    /** Returns whether one node has more free space than all others together, so that no write can use the excess. */
+    boolean hasStrandedSpace() {
+        return hasStrandedSpace;
+    }
 
     boolean isUnbalanced() {
         var fractions = nodes.getWritable().stream()
@@ -51,11 +55,12 @@ boolean hasStrandedSpace() { return hasStrandedSpace; }
                 .sorted(Comparator.comparingDouble(replica -> getUsedFraction(nodes.getNode(replica), 0)))
                 .toList();
         return planMove(object, replicas, acceptable).or(() -> planMove(object, replicas.reversed(), acceptable));
-}
+    }
 
-/** Moves the last of {@code replicas}. */
-private Optional<Move> planMove(SavedObject object, List<SpoolEndpoint> replicas, Predicate<RemoteSpoolNode> acceptable) {
-RemoteSpoolNode source = nodes.getNode(replicas.getLast());
+    /** Moves the last of {@code replicas}. */
+    private Optional<Move> planMove(
+            SavedObject object, List<SpoolEndpoint> replicas, Predicate<RemoteSpoolNode> acceptable) {
+        RemoteSpoolNode source = nodes.getNode(replicas.getLast());
         if (getUsedFraction(source, 0) <= MIN_SOURCE_FRACTION) {
             return Optional.empty();
         }

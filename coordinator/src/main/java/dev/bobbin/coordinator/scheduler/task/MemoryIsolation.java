@@ -1,8 +1,8 @@
 package dev.bobbin.coordinator.scheduler.task;
 
-import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
+import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -19,19 +19,19 @@ import java.util.function.Predicate;
 final class MemoryIsolation {
     private static final int MIN_EXCLUSIVE_FAILURE_COUNT = 2;
 
-/** One worker in this many, rounded up, may be reserved for a task that runs alone. */
-private static final int EXCLUSIVE_WORKER_DIVISOR = 4;
+    /** One worker in this many, rounded up, may be reserved for a task that runs alone. */
+    private static final int EXCLUSIVE_WORKER_DIVISOR = 4;
 
-private final WorkerPool workers;
+    private final WorkerPool workers;
     private final TaskRegistry registry;
-private final SlotClassPolicy policy;
+    private final SlotClassPolicy policy;
     private final Map<RemoteWorker, TaskRun> reservations = new LinkedHashMap<>();
     private final Set<StageRun> affectedStages = new HashSet<>();
 
     MemoryIsolation(WorkerPool workers, TaskRegistry registry, SlotClassPolicy policy) {
         this.workers = workers;
         this.registry = registry;
-this.policy = policy;
+        this.policy = policy;
     }
 
     void releaseUnusedReservations() {
@@ -40,8 +40,10 @@ this.policy = policy;
     }
 
     /** Narrows {@code acceptable} to the workers on which the task may start now, and reserves one if the task needs it. */
-Predicate<RemoteWorker> restrictWorkers(TaskRun task, Predicate<RemoteWorker> acceptable) {
-if (task.getState().countMemoryFailures() == 0) { return reservations.isEmpty() ? acceptable : acceptable.and(worker -> canShareWorker(task, worker)); }
+    Predicate<RemoteWorker> restrictWorkers(TaskRun task, Predicate<RemoteWorker> acceptable) {
+        if (task.getState().countMemoryFailures() == 0) {
+            return reservations.isEmpty() ? acceptable : acceptable.and(worker -> canShareWorker(task, worker));
+        }
         affectedStages.add(task.getStage());
         Predicate<RemoteWorker> reserved =
                 worker -> task.equals(reservations.get(worker)) && !task.hasAttemptOn(worker);
@@ -51,27 +53,39 @@ if (task.getState().countMemoryFailures() == 0) { return reservations.isEmpty() 
                     .min(Comparator.comparingLong(worker -> countConflictingAttempts(task, worker)))
                     .ifPresent(worker -> reservations.put(worker, task));
         }
-        return reserved.and(worker -> countConflictingAttempts(task, worker) == 0); }
+        return reserved.and(worker -> countConflictingAttempts(task, worker) == 0);
+    }
 
-/** Short queries of other stages never wait for a reservation. */
-private boolean canShareWorker(TaskRun task, RemoteWorker worker) {
-TaskRun holder = reservations.get(worker);
-if (holder == null || affectedStages.contains(task.getStage())) { return holder == null; }
-return !runsAlone(holder) || (workers.getActive().size() <= countExclusiveReservations() && policy.selectSlotClass(task.getStage()) == SlotClass.SHORT);
-}
+    /** Short queries of other stages never wait for a reservation. */
+    private boolean canShareWorker(TaskRun task, RemoteWorker worker) {
+        TaskRun holder = reservations.get(worker);
+        if (holder == null || affectedStages.contains(task.getStage())) {
+            return holder == null;
+        }
+        return !runsAlone(holder)
+                || (workers.getActive().size() <= countExclusiveReservations()
+                        && policy.selectSlotClass(task.getStage()) == SlotClass.SHORT);
+    }
 
-private boolean canReserveWorker(TaskRun task) {
-return !runsAlone(task) || countExclusiveReservations() < Math.ceilDiv(workers.getActive().size(), EXCLUSIVE_WORKER_DIVISOR);
-}
+    private boolean canReserveWorker(TaskRun task) {
+        return !runsAlone(task)
+                || countExclusiveReservations()
+                        < Math.ceilDiv(workers.getActive().size(), EXCLUSIVE_WORKER_DIVISOR);
+    }
 
-private long countExclusiveReservations() { return reservations.values().stream().filter(MemoryIsolation::runsAlone).count(); }
+    private long countExclusiveReservations() {
+        return reservations.values().stream().filter(MemoryIsolation::runsAlone).count();
+    }
 
-private static boolean runsAlone(TaskRun task) { return task.getState().countMemoryFailures() >= MIN_EXCLUSIVE_FAILURE_COUNT; }
+    private static boolean runsAlone(TaskRun task) {
+        return task.getState().countMemoryFailures() >= MIN_EXCLUSIVE_FAILURE_COUNT;
+    }
 
     private boolean isUsed(RemoteWorker worker, TaskRun task) {
         return task.hasAttemptOn(worker)
                 || (task.isQueued()
-                        && task.getStage().isRunnable() && !task.getStage().getQuery().isWaiting()
+                        && task.getStage().isRunnable()
+                        && !task.getStage().getQuery().isWaiting()
                         && workers.getNodeState(worker) == NodeState.ACTIVE);
     }
 

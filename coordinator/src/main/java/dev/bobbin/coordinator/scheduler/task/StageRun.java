@@ -58,9 +58,11 @@ final class StageRun {
         return state;
     }
 
-    List<TaskRun> getTasks() { return tasks; }
+    List<TaskRun> getTasks() {
+        return tasks;
+    }
 
-TaskRun getTask(int taskIndex) {
+    TaskRun getTask(int taskIndex) {
         return tasks.get(taskIndex);
     }
 

@@ -44,7 +44,7 @@ final class TaskDispatcher {
     private final RetryRateLimiter retryLimiter;
     private final RetryPlacement retryPlacement;
     private final OversizeDetector oversizeDetector;
-private final SlotClassPolicy policy;
+    private final SlotClassPolicy policy;
     private final MemoryIsolation memoryIsolation;
 
     TaskDispatcher(
@@ -53,14 +53,15 @@ private final SlotClassPolicy policy;
             TaskRegistry registry,
             WorkerPool workers,
             SpoolManager spool,
-            RetryRateLimiter retryLimiter, OversizeDetector oversizeDetector) {
+            RetryRateLimiter retryLimiter,
+            OversizeDetector oversizeDetector) {
         this.context = context;
         this.queries = queries;
         this.registry = registry;
         this.workers = workers;
         this.spool = spool;
         this.retryLimiter = retryLimiter;
-this.oversizeDetector = oversizeDetector;
+        this.oversizeDetector = oversizeDetector;
         this.retryPlacement = new RetryPlacement(context, workers, retryLimiter);
         this.policy = new SlotClassPolicy(context, registry, workers);
         this.memoryIsolation = new MemoryIsolation(workers, registry, policy);
@@ -135,8 +136,10 @@ this.oversizeDetector = oversizeDetector;
             }
         }
         TaskRun sampled = oversizeDetector.findSampledTask(run).orElse(null);
-if (sampled != null && dispatchQueuedTask(sampled, TaskQueue.NEW)) { return true; }
-for (StageRun stage : registry.getStages(run)) {
+        if (sampled != null && dispatchQueuedTask(sampled, TaskQueue.NEW)) {
+            return true;
+        }
+        for (StageRun stage : registry.getStages(run)) {
             if (canUseFreeSlot(stage) && dispatchFrom(stage, TaskQueue.NEW)) {
                 return true;
             }

@@ -26,7 +26,7 @@ public final class TaskScheduler {
     private final AttemptTracker tracker;
     private final TaskDispatcher dispatcher;
     private final Speculator speculator;
-private final OversizeDetector oversizeDetector;
+    private final OversizeDetector oversizeDetector;
     private final WorkerEvents workerEvents;
 
     /** @param stepRequest receives a query whose next step may have become plannable */
@@ -44,7 +44,7 @@ private final OversizeDetector oversizeDetector;
         registry = new TaskRegistry(queries, workers);
         tracker = new AttemptTracker(context, registry, workers, spool, shortages, quotas, stepRequest);
         oversizeDetector = new OversizeDetector(context, registry, shortages);
-dispatcher = new TaskDispatcher(context, queries, registry, workers, spool, retryLimiter, oversizeDetector);
+        dispatcher = new TaskDispatcher(context, queries, registry, workers, spool, retryLimiter, oversizeDetector);
         speculator = new Speculator(context, tracker, workers);
         workerEvents = new WorkerEvents(
                 context,
@@ -83,7 +83,7 @@ dispatcher = new TaskDispatcher(context, queries, registry, workers, spool, retr
             context.runForQuery(run.getId(), () -> tracker.abandonAttempt(attempt, AttemptState.CANCELED, null));
         }
         oversizeDetector.removeQuery(run);
-registry.removeQuery(run)
+        registry.removeQuery(run)
                 .forEach(worker -> worker.send(new WorkerControlMessage.EndQuery(context.getTerm(), run.getId())));
     }
 
@@ -118,10 +118,10 @@ registry.removeQuery(run)
     }
 
     public void failOversizedQueries() {
-queries.getRunning().forEach(run -> context.runForQuery(run.getId(), () -> oversizeDetector.checkQuery(run)));
-}
+        queries.getRunning().forEach(run -> context.runForQuery(run.getId(), () -> oversizeDetector.checkQuery(run)));
+    }
 
-public void failStalledAttempts() {
+    public void failStalledAttempts() {
         tracker.failStalledAttempts();
     }
 
@@ -136,10 +136,15 @@ public void failStalledAttempts() {
     }
 
     public double estimateThreadDemand(QueryRun run) {
-return run.isWaiting() ? 0 : registry.getStages(run).stream().filter(StageRun::isRunnable).mapToDouble(ThreadDemand::estimateThreadCount).sum();
-}
+        return run.isWaiting()
+                ? 0
+                : registry.getStages(run).stream()
+                        .filter(StageRun::isRunnable)
+                        .mapToDouble(ThreadDemand::estimateThreadCount)
+                        .sum();
+    }
 
-public int countQueuedTasks(QueryRun run) {
+    public int countQueuedTasks(QueryRun run) {
         return registry.countQueuedTasks(run);
     }
 

@@ -5,18 +5,24 @@ import dev.bobbin.coordinator.state.StageTotals;
 
 /** Estimates the worker threads that an autoscaler should provide. */
 final class ThreadDemand {
-/** A new machine takes about this long to start, so shorter work gains nothing from one. */
-private static final double TARGET_STAGE_MILLIS = 60_000;
+    /** A new machine takes about this long to start, so shorter work gains nothing from one. */
+    private static final double TARGET_STAGE_MILLIS = 60_000;
 
-private ThreadDemand() {}
+    private ThreadDemand() {}
 
-/** Returns the threads that would finish a runnable stage in {@code TARGET_STAGE_MILLIS}, at most one for each unsaved task. */
-static double estimateThreadCount(StageRun stage) {
-StageState state = stage.getState();
-StageTotals totals = state.getTotals();
-double taskMillis = totals.completedTaskCount() > 0 ? (double) totals.savedElapsedMillis() / totals.completedTaskCount()
- : stage.getAttempts().stream().filter(AttemptRun::hasStarted).map(AttemptRun::getProgress)
-   .mapToDouble(progress -> progress.elapsedMillis() / (progress.fraction() > 0 ? progress.fraction() : 1)).average().orElse(0);
-return (state.getTaskCount() - state.getSavedTaskCount()) * Math.min(1, taskMillis / TARGET_STAGE_MILLIS);
-}
+    /** Returns the threads that would finish a runnable stage in {@code TARGET_STAGE_MILLIS}, at most one for each unsaved task. */
+    static double estimateThreadCount(StageRun stage) {
+        StageState state = stage.getState();
+        StageTotals totals = state.getTotals();
+        double taskMillis = totals.completedTaskCount() > 0
+                ? (double) totals.savedElapsedMillis() / totals.completedTaskCount()
+                : stage.getAttempts().stream()
+                        .filter(AttemptRun::hasStarted)
+                        .map(AttemptRun::getProgress)
+                        .mapToDouble(progress ->
+                                progress.elapsedMillis() / (progress.fraction() > 0 ? progress.fraction() : 1))
+                        .average()
+                        .orElse(0);
+        return (state.getTaskCount() - state.getSavedTaskCount()) * Math.min(1, taskMillis / TARGET_STAGE_MILLIS);
+    }
 }

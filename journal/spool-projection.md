@@ -1,0 +1,43 @@
+# Failing or waiting by projected output
+
+**Problem.** A query failed early only if it held half of the spool and projected twice the spool. A smaller excess ran until the spool was
+full, and stalled other large queries for 30 s. The rule could also fail a query that fitted: the first tasks of a stage read adjacent splits,
+so a filter on a clustered column makes them project any multiple of the real size. Two queries that fitted only in turn filled the spool
+together, and one failed.
+
+Figures without a remark are from `SpoolCapacityTest`, which simulates spool nodes of 100 MB.
+
+## Deciding that a step cannot fit
+
+| Option | Result |
+|---|---|
+| Project from the first 5% of the tasks | Not built. It fails the step of `queryWhoseFirstTasksHaveAllOfItsOutputFinishes`, which projects five times the spool and needs five sixths of it. |
+| Run every stage in random order | Not built. It gives up sequential spool reads and the tapering of tasks, for all queries. |
+| A confidence interval from the sample's variance | Not built. It assumes a distribution, and is invalid if it is checked after every task. |
+| **A projection only starts a random sample, and a sequential test decides** | Twice the capacity fails within 10% of 600 tasks, also if three stages of one step share the output. The skewed step finishes. |
+
+`SumHypothesis` bets against "the remaining output fits". Its error bound of one in a million holds for any sizes and at every task. No projection
+can be certain, and each further factor of ten costs three more tasks at twice the capacity. That case needs about 20 tasks after the first wave,
+so a step of under 200 tasks, or of only a few waves, reads more than a tenth of its input first. A step that barely exceeds the spool is proven
+only near its end, and can still fill the spool. A new leader draws a new sample.
+
+## Waiting
+
+`GrowthLimiter` orders the running queries by their remaining output. We rejected the order of admission without a run: a small late query
+would wait for hours, while it holds space that the first one needs. Suspending a query as soon as the sum does not fit would leave the
+cluster idle beside an empty spool, so a query runs until 15% is left.
+
+## A query that seemed to fit failed
+
+We first suspected only the 95% limit. With a query of 93% of the capacity, three of six layouts failed:
+
+| Nodes, MB | Racks | Held at the failure | Needed |
+|---|---|---|---|
+| 4 x 100 | 3 | 370 | 372 |
+| 180, 100, 100 | 3 | 304 | 352 |
+| 250, 100, 100, 100 | 2 | 394 | 510 |
+
+All remaining space was on one node, and a write needs two. Weighting the placement by capacity would load large disks more even on an empty
+spool, and would not help a node that joins late. The balancer now also moves the output of running queries while one node has more free space
+than all others. That fixed two layouts. The third reached 412 MB, because only an object's fuller replica was tried, and the rack rule
+pinned it. With either replica as the source, all six finish.
