@@ -46,6 +46,19 @@ Milliseconds at scale 1, from Parquet, in one process on 4 cores of a busy machi
 | Failing rows are found by splitting the batch | A cast fails for half of `orders` | 164 | 616 |
 | Kernels report their failing rows | The same | 118, 128 | 145, 142 |
 
+The final code, in which the arguments of TPC-DS 99 share their failing operand, in three alternating runs:
+
+| Query | Before | After |
+|---|---|---|
+| TPC-H 10, with row states | 195, 133, 164 | 179, 132, 153 |
+| TPC-DS 4, whose division now takes part in join ordering | 675, 402, 514 | 452, 368, 337 |
+| TPC-DS 72 | 167, 101, 108 | 129, 104, 117 |
+| TPC-DS 99 | 58, 33, 41 | 35, 33, 41 |
+| `l_partkey + l_suppkey > 1000` below a join | 57, 40, 52 | 59, 55, 63 |
+| Two joins of `lineitem` on casts from text | 151, 98, 127 | 135, 159, 161 |
+| `EXISTS` with a sum in its condition, below a join | 51, 35, 44 | 63, 68, 63 |
+| A second key that can fail on both sides | 237, 141, 178 | 320, 350, 437 |
+
 ## Wrong guesses and limits
 
 - The second evaluation was first the condition itself. The estimator applied its selectivity twice (15,038 rows for 45,114 in TPC-DS 72).
