@@ -89,9 +89,9 @@ public final class QueryCanceler {
                 if (clusterQueryId.isPresent()) {
                     return stopInCluster(clusterQueryId.get(), request, deadline);
                 }
-                // The tombstones outlast a restore of the store.
-                var _ = tombstones.logCancellation(cancellation);
-                return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
+                // The tombstones outlast a later restore of the store, and find a query that has run before an earlier
+                // one.
+                return stopRegistrations(tombstones.logCancellation(cancellation), request, deadline);
             } catch (StoreUnavailableException _) {
                 queue.deferFailure(cancellation, failure);
             }
@@ -110,16 +110,22 @@ public final class QueryCanceler {
     private Optional<HttpReply> stopWithoutStore(
             QueueCancellation cancellation, ClusterRequest request, Deadline deadline) throws InterruptedException {
         TombstoneWriter.Result result = tombstones.logCancellation(cancellation);
-        // A repeated dispatch can leave registrations that never start beside the one that does.
+        HttpReply reply = stopRegistrations(result, request, deadline);
+        boolean stoppedEverywhere =
+                result.complete() && (!result.clusterQueryIds().isEmpty() || queue.wasRecentlyWaiting(cancellation));
+        return stoppedEverywhere || reply.status() != HttpStatus.NO_CONTENT_204 ? Optional.of(reply) : Optional.empty();
+    }
+
+    /** A repeated dispatch can leave registrations that never start beside the one that does, so any status but 204 prevails. */
+    private HttpReply stopRegistrations(TombstoneWriter.Result result, ClusterRequest request, Deadline deadline)
+            throws InterruptedException {
         for (QueryId clusterQueryId : result.clusterQueryIds()) {
             HttpReply reply = stopInCluster(clusterQueryId, request, deadline);
             if (reply.status() != HttpStatus.NO_CONTENT_204) {
-                return Optional.of(reply);
+                return reply;
             }
         }
-        return result.complete() && (!result.clusterQueryIds().isEmpty() || queue.wasRecentlyWaiting(cancellation))
-                ? Optional.of(HttpReply.ofStatus(HttpStatus.NO_CONTENT_204))
-                : Optional.empty();
+        return HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 
     private HttpReply stopInCluster(QueryId queryId, ClusterRequest request, Deadline deadline)

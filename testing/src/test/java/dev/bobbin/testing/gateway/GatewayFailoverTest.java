@@ -75,6 +75,19 @@ class GatewayFailoverTest {
     }
 
     @Test
+    void reportsAHeartbeatThatReachedNoLeader() {
+        start(Map.of());
+        JsonNode running = client.poll(client.post("wait"));
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        assertThat(client.getStatus("HEAD", getNextPath(running))).isEqualTo(200);
+        deployment.getQuery(running).heartbeatReceived = false;
+
+        cluster.setLeader(1);
+
+        Await.until(() -> deployment.getQuery(running).heartbeatReceived);
+    }
+
+    @Test
     void abandonsRequestToPausedLeader() {
         start(Map.of("gateway.hold-time", "10m"));
         JsonNode registered = client.post("pages 1");

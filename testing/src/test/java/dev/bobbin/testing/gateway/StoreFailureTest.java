@@ -190,6 +190,20 @@ class StoreFailureTest {
         assertThat(restored.finish(queued).has("error")).isTrue();
     }
 
+    @Test
+    void aRestoredStoreDoesNotConfirmTheCancellationOfAQueryThatHasRun() throws IOException {
+        JsonNode queued = enqueueDetachedQuery(deployment.startReadyGateway("first"));
+        deployment.rollBackAfter("first", List.of("store", "first"), restarted -> {
+            restarted.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+            restarted.finish(queued);
+        });
+
+        assertThat(deployment
+                        .startReadyGateway("first")
+                        .getStatus("POST", "/api/v1/queries/%s/cancel".formatted(RawClient.getId(queued))))
+                .isEqualTo(409);
+    }
+
     /** The submitter has left, as it does once it has canceled its query or read the result. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
