@@ -17,4 +17,9 @@
 | Always hash | On a network file system, each of a file's readers would fetch all its columns and row groups. |
 | Report a shared input's files only from the attempt that loads them | That attempt can lose while others use its rows, so all report them. The leader logs only new ones. |
 
+- **Cost:** None on a shared file system. Otherwise a worker process reads each file once in full, at 1.7 to 3.3 GB/s a thread from the page
+  cache. For a million files, a microbenchmark gave 68 MB of log, 0.7 to 1.2 s to encode and verify it, 0.35 s to compare, and 0.07 to 0.16 s
+  for a snapshot of 16 MB; the table has 34 MB until the query ends. All times are three runs on a busy machine.
+- **Check:** With a worker in its own mount and host name namespaces, faithful copies gave the right sums. One changed value in a CSV or
+  Parquet copy gave `FILE_CHANGED`, for CSV also when the leader and the first reader were killed before that worker started.
 - **Test:** `LocalFileVersionsTest`, `AttemptFilesTest` and `ClusterStateTest`. No real network mount was tried.

@@ -10,3 +10,4 @@
 - **Rejected:** The write's own directory as the marker. `EXPLAIN` would leave it behind, and a concurrent DROP deletes it.
 - **Cost:** One stat or HEAD request for each written file, 32 at a time. An empty directory `.bobbin-mount-check` in a local warehouse.
 - **Test:** `SharedStorageTest`, `WarehousePathTest.aCoordinatorWithoutTheMountCreatesNoTable` and `CatalogMountsTest`.
+- **Sequel:** Inside a warehouse, [its ID](unseen-mount-point-becomes-warehouse.md) has replaced the marker.

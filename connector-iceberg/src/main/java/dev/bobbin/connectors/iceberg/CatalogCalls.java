@@ -29,7 +29,9 @@ public record CatalogCalls(String catalog, List<String> secrets, OutageRetry ret
     /** Connection failure, rollback by the server, insufficient resources, operator intervention. */
     private static final Pattern OUTAGE_SQL_STATE = Pattern.compile("(08|40|53|57)...");
 
-    @Override
+    private static final String INSUFFICIENT_PRIVILEGE_SQL_STATE = "42501";
+
+@Override
     public String toString() {
         return catalog;
     }
@@ -56,7 +58,7 @@ public record CatalogCalls(String catalog, List<String> secrets, OutageRetry ret
             // The cause is left out, because a logged stack trace would show its message unredacted.
             ErrorCode code =
                     isCorruption(e) ? ConnectorErrorCode.FILE_CORRUPT : ConnectorErrorCode.ICEBERG_CATALOG_ERROR;
-            boolean isRetryable = code.isRetryable() && !(e instanceof ForbiddenRelationException);
+            boolean isRetryable = code.isRetryable() && !isDenied(e);
             throw new BobbinException(
                     new Failure(
                             code.name(),
@@ -74,7 +76,11 @@ public record CatalogCalls(String catalog, List<String> secrets, OutageRetry ret
         return !failure.getFailure().retryable() || StorageErrors.isAccessDenied(failure);
     }
 
-    /** The storage reports its own failures by name, so Avro fails only on the bytes that it is given. */
+    private static boolean isDenied(RuntimeException failure) {
+return failure instanceof ForbiddenRelationException || Throwables.getCausalChain(failure).stream().anyMatch(cause -> cause instanceof SQLException e && INSUFFICIENT_PRIVILEGE_SQL_STATE.equals(e.getSQLState()));
+}
+
+/** The storage reports its own failures by name, so Avro fails only on the bytes that it is given. */
     private static boolean isCorruption(RuntimeException failure) {
         return Throwables.getCausalChain(failure).stream()
                 .anyMatch(cause -> cause instanceof AvroRuntimeException
