@@ -36,7 +36,8 @@ final class LocalWarehouses {
                     + File.pathSeparatorChar
                     + warehouse.catalog();
             if (warehouse.configuredId() == null) {
-                if (idsByPath.containsKey(paths)) {
+                // A restored backup may lack the ID, but is no empty mount point.
+                if (idsByPath.containsKey(paths) && !warehouse.hasContent()) {
                     rememberedKeys.add(warehouse.keyName());
                 } else {
                     idsByPath.put(paths, warehouse.createWarehouse());

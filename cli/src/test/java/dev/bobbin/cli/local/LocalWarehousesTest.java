@@ -3,6 +3,7 @@ package dev.bobbin.cli.local;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,15 @@ class LocalWarehousesTest {
         Files.move(root.resolve("warehouse"), root.resolve("deleted"));
 
         assertThat(getWarehouseId()).isNotNull().isNotEqualTo(id);
+    }
+
+    @Test
+    void aRestoredBackupWithoutTheIdGetsOne() throws IOException {
+        var _ = getWarehouseId();
+        Path idFile = root.resolve("warehouse").resolve(WarehouseIdentity.FILE_NAME);
+        Files.delete(idFile);
+
+        assertThat(getWarehouseId()).isEqualTo(Files.readString(idFile).strip());
     }
 
     private String getWarehouseId() throws IOException {

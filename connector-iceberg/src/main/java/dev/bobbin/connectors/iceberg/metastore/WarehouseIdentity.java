@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,13 @@ public record WarehouseIdentity(
             });
         }
         return id;
+    }
+
+    /** Returns whether the storage holds a catalog, with or without an ID. */
+    public boolean hasContent() throws IOException {
+        try (Stream<Path> children = directory == null ? Stream.ofNullable(database) : Files.list(directory)) {
+            return findMissingCatalogFile().isEmpty() && children.findAny().isPresent();
+        }
     }
 
     /** Returns which ID file lacks the configured ID. */
