@@ -31,7 +31,7 @@ public record CatalogCalls(String catalog, List<String> secrets, OutageRetry ret
 
     private static final String INSUFFICIENT_PRIVILEGE_SQL_STATE = "42501";
 
-@Override
+    @Override
     public String toString() {
         return catalog;
     }
@@ -77,10 +77,13 @@ public record CatalogCalls(String catalog, List<String> secrets, OutageRetry ret
     }
 
     private static boolean isDenied(RuntimeException failure) {
-return failure instanceof ForbiddenRelationException || Throwables.getCausalChain(failure).stream().anyMatch(cause -> cause instanceof SQLException e && INSUFFICIENT_PRIVILEGE_SQL_STATE.equals(e.getSQLState()));
-}
+        return failure instanceof ForbiddenRelationException
+                || Throwables.getCausalChain(failure).stream()
+                        .anyMatch(cause -> cause instanceof SQLException e
+                                && INSUFFICIENT_PRIVILEGE_SQL_STATE.equals(e.getSQLState()));
+    }
 
-/** The storage reports its own failures by name, so Avro fails only on the bytes that it is given. */
+    /** The storage reports its own failures by name, so Avro fails only on the bytes that it is given. */
     private static boolean isCorruption(RuntimeException failure) {
         return Throwables.getCausalChain(failure).stream()
                 .anyMatch(cause -> cause instanceof AvroRuntimeException

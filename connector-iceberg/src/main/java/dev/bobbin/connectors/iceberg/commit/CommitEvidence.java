@@ -29,7 +29,6 @@ import dev.bobbin.filesystem.FileStorage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 
@@ -73,7 +72,7 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
             when put.base() != null -> {
                 TableMetadata base = requireNonNull(put.base());
                 List<NamedTable> tables = ((TableChange) change).table().searchCatalog(metastore);
-                yield tables.isEmpty() && !hasLaterVersion(base) && !wasPurged(base, put.listAddedSnapshots())
+                yield tables.isEmpty() && !hasLaterVersion(base) && !wasPurged(put.listAddedSnapshots())
                         ? Effect.Status.NOT_APPLIED
                         : findTableEffect(tables, List.of(new RecentCommits(put.updated()).getLastNumber()));
             }
@@ -141,16 +140,15 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
 
     /**
      * Returns whether a drop may have deleted the change's metadata file. A drop deletes the manifest lists before the metadata files,
-     * and that of an added snapshot only if the table had it. Without an added snapshot, only the files of {@code base} show the drop.
+     * and that of an added snapshot only if the table had it. Without an added snapshot, nothing proves the opposite.
      */
-    private boolean wasPurged(TableMetadata base, List<Snapshot> addedSnapshots) {
-        Stream<String> locations = addedSnapshots.isEmpty()
-                ? Stream.concat(
-                        Stream.ofNullable(base.currentSnapshot()).map(Snapshot::manifestListLocation),
-                        Stream.of(base.metadataFileLocation()))
-                : addedSnapshots.stream().map(Snapshot::manifestListLocation);
-        return locations.anyMatch(
-                location -> !new StorageFileIo(storage).newInputFile(location).exists());
+    private boolean wasPurged(List<Snapshot> addedSnapshots) {
+        return addedSnapshots.isEmpty()
+                || addedSnapshots.stream()
+                        .map(Snapshot::manifestListLocation)
+                        .anyMatch(location -> !new StorageFileIo(storage)
+                                .newInputFile(location)
+                                .exists());
     }
 
     private Effect findMoveEffect(MoveRelation move) {

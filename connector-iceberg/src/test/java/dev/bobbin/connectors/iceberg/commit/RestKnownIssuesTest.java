@@ -12,9 +12,6 @@ import dev.bobbin.spi.write.TableAlteration;
 import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,30 +32,6 @@ class RestKnownIssuesTest extends CatalogFixture {
         var _ = dropSchemaDuringACreation();
 
         assertThat(first.catalog().listTables("s")).contains("t");
-    }
-
-    /** The restored file gives the state in which the drop has deleted the new metadata file, but not yet its predecessor. */
-    @Test
-    @ExpectedFailure("rest-repeated-commit-after-drop")
-    void anAppliedAlterationOfATableWithoutSnapshotsIsNotRejectedDuringItsPurge() throws IOException {
-        Schema schema = getMetadata("t").schema();
-        useCatalogAsOtherEngine(other -> other.createTable(TableIdentifier.of("s", "u"), schema));
-        Path baseFile = Path.of(getMetadata("u").metadataFileLocation());
-        byte[] baseContent = Files.readAllBytes(baseFile);
-        Write comment = prepareComment("u", "first");
-        server.repeatNextChange(() -> {
-            second.execute(prepareComment("u", "second"));
-            second.execute(second.prepareDrop("u"));
-            try {
-                Files.createDirectories(baseFile.getParent());
-                Files.write(baseFile, baseContent);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-
-        assertThat(String.valueOf(catchThrowable(() -> first.execute(comment))))
-                .doesNotContain("was dropped or renamed");
     }
 
     /** While the table has its temporary name, another engine takes both the old and the new name. */
@@ -130,10 +103,5 @@ class RestKnownIssuesTest extends CatalogFixture {
                         new TableAlteration.RenameColumn(List.of("id"), "at_day", false)));
 
         assertThat(first.commit(rename, Lakehouse.LEADER)).isInstanceOf(CommitResult.Committed.class);
-    }
-
-    private Write prepareComment(String table, String comment) {
-        return Write.of(second.catalog()
-                .beginAlterTable(Lakehouse.createKey(), "s", table, new TableAlteration.SetComment(null, comment)));
     }
 }

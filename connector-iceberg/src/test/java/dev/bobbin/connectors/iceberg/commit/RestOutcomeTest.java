@@ -4,6 +4,7 @@ import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Maps;
 import dev.bobbin.connectors.iceberg.Lakehouse;
@@ -20,10 +21,15 @@ import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
 import dev.bobbin.testkit.Scans;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.eclipse.jetty.http.HttpStatus;
@@ -292,6 +298,28 @@ class RestOutcomeTest extends CatalogFixture {
         assertThatThrownBy(() -> first.execute(comment)).hasMessageContaining(UNKNOWN_MESSAGE);
     }
 
+    /** The restored file gives the state in which the drop has deleted the new metadata file, but not yet its predecessor. */
+    @Test
+    void anAppliedAlterationOfATableWithoutSnapshotsIsNotRejectedDuringItsPurge() throws IOException {
+        Schema schema = getMetadata("t").schema();
+        useCatalogAsOtherEngine(other -> other.createTable(TableIdentifier.of("s", "u"), schema));
+        Path baseFile = Path.of(getMetadata("u").metadataFileLocation());
+        byte[] baseContent = Files.readAllBytes(baseFile);
+        Write comment = prepareComment("u", "first");
+        server.repeatNextChange(() -> {
+            second.execute(prepareComment("u", "second"));
+            second.execute(second.prepareDrop("u"));
+            try {
+                Files.createDirectories(baseFile.getParent());
+                Files.write(baseFile, baseContent);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+
+        assertThat(String.valueOf(catchThrowable(() -> first.execute(comment)))).contains(UNKNOWN_MESSAGE);
+    }
+
     @Test
     void anAlterationIsRejectedIfItsTableIsDroppedBeforeItsRequest() {
         Write comment = prepareComment("first");
@@ -385,7 +413,11 @@ class RestOutcomeTest extends CatalogFixture {
     }
 
     private Write prepareComment(String comment) {
-        return Write.of(
-                first.catalog().beginAlterTable(createKey(), "s", "t", new TableAlteration.SetComment(null, comment)));
+        return prepareComment("t", comment);
+    }
+
+    private Write prepareComment(String table, String comment) {
+        return Write.of(first.catalog()
+                .beginAlterTable(createKey(), "s", table, new TableAlteration.SetComment(null, comment)));
     }
 }
