@@ -2,6 +2,7 @@ package dev.bobbin.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -311,6 +312,12 @@ class GuardedExpressionTest {
         String conditions =
                 IntStream.range(0, 16).mapToObj(condition::formatted).collect(Collectors.joining());
         assertValue("SELECT count(*) FROM kinds k WHERE name = 'order'" + conditions, 1);
+    }
+
+    @Test
+    @ExpectedFailure("errors-that-are-not-deferred")
+    void onlyKeyOfAJoinDoesNotFailIfTheOtherInputIsEmpty() {
+        assertValue("SELECT count(o.id) FROM refs r LEFT JOIN orders o ON CAST(text AS bigint) = o.id AND o.id < 0", 0);
     }
 
     private static void assertValue(String sql, long expected) {
