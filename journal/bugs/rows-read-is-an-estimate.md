@@ -3,6 +3,6 @@
 - **Found by:** An independent tester of the web UI.
 - **Symptom:** A scan of a CSV table of 1,000,000 rows whose first rows are longer reported 638,961 rows, and `tpch.sf1.lineitem` 6,000,010. A scan under `LIMIT` reported its whole splits.
 - **Cause:** `Attempt.getStatistics` multiplied the progress, which is 1 at the end, by the splits' estimated rows and their size with all columns.
-- **Fix:** `ScanCounter` counts the rows that each scan reads. Bytes are the read size of the scanned columns. Still open: for a scan that stops early or skips row groups, bytes are not measured. That needs a byte position from the reader of every format, and was not attempted.
+- **Fix:** `ScanCounter` counts the rows that each scan reads. Bytes are the read size of the scanned columns. A text scan reports its position (`TextScanProgress`). A Parquet scan that stops early is prorated by its exact row count, and skipped row groups are not subtracted.
 - **Cost:** Two additions for each scanned batch; not timed.
-- **Test:** `QueryStatisticsIT.countsTheRowsAndBytesOfAFullScan` and `omitsTheInputAfterALimit`; `countsTheBytesOfAPartialScan` is an expected failure.
+- **Test:** `QueryStatisticsIT.countsTheRowsAndBytesOfAFullScan` and `omitsTheInputAfterALimit`, and `countsTheBytesOfAPartialScan`.

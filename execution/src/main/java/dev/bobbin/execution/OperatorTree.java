@@ -241,6 +241,11 @@ final class OperatorTree {
                     }
 
                     @Override
+                    public void recordBytes(long sizeBytes) {
+                        counter.addBytes(sizeBytes);
+                    }
+
+                    @Override
                     public void recordFile(Split split, Supplier<FileFingerprint> fingerprint) {
                         task.getEnvironment().recordFile(split, fingerprint);
                     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the input of one scan. The row count is exact. The byte count is the read size of the splits once the scan has
- * ended, and until then the share of it that corresponds to the row count.
+ * ended, and until then the size that the scan measures, or else the share that corresponds to the row count.
  */
 final class ScanCounter {
     private final TaskEnvironment environment;
@@ -17,6 +17,7 @@ final class ScanCounter {
     private final long estimatedRowCount;
     private long scannedRowCount;
     private long reportedBytes;
+    private long measuredBytes;
 
     ScanCounter(List<Split> splits, TaskEnvironment environment) {
         this.environment = environment;
@@ -25,9 +26,14 @@ final class ScanCounter {
                 Math.max(1, splits.stream().mapToLong(Split::rowCount).sum());
     }
 
+    void addBytes(long sizeBytes) {
+        measuredBytes += sizeBytes;
+    }
+
     void addRows(int rowCount) {
         scannedRowCount += rowCount;
-        reportInput(rowCount, (long) (totalBytes * Math.min(1, (double) scannedRowCount / estimatedRowCount)));
+        long estimatedBytes = (long) (totalBytes * ((double) scannedRowCount / estimatedRowCount));
+        reportInput(rowCount, Math.min(totalBytes, measuredBytes > 0 ? measuredBytes : estimatedBytes));
     }
 
     /** Returns a source with the batches of {@code scan} that reports the remaining bytes at its end. */

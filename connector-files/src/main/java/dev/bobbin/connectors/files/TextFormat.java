@@ -139,7 +139,8 @@ final class TextFormat implements TableFormat {
             TextSplit split = new TextSplit(
                     directory.toDataFile(head.entry()), null, RowRange.ALL, head.pathColumns(), Map.of(), false);
             return new TableSampler.Part(
-                    head.inspectedRowCount(), column -> openFile(table, head.entry(), split, List.of(column)));
+                    head.inspectedRowCount(),
+                    column -> openFile(table, new TextFile(storage, head.entry()), split, List.of(column)));
         });
         return new TextFileTable(
                 columns, declaration.inferColumns(), sampledColumns, table, heads, unreadableFiles, sampler);
@@ -241,16 +242,24 @@ final class TextFormat implements TableFormat {
                 && hashes.hashPrefix(entry, sizeBytes, () -> {}) != contentHash) {
             throw entry.createChangedError();
         }
-        BatchSource rows = new FilteringScan(openFile(directory, entry, target, request.columns()), request);
+        TextFile file = new TextFile(storage, entry);
+        BatchSource rows = new FilteringScan(
+                openFile(directory, file, target, request.columns()),
+                new ScanRequest(
+                        request.columns(),
+                        request.outputColumns(),
+                        request.filters(),
+                        request.pruningPredicate(),
+                        new TextScanProgress(file, target.range(), request.progressListener())));
         return directory.mayHaveCopies() ? hashes.addReport(rows, split, entry, request.progressListener()) : rows;
     }
 
-    private ColumnSource openFile(TableDirectory directory, FileEntry entry, TextSplit split, List<Column> columns) {
+    private ColumnSource openFile(TableDirectory directory, TextFile file, TextSplit split, List<Column> columns) {
+        FileEntry entry = file.getEntry();
         Set<String> columnNames = columns.stream().map(Column::name).collect(Collectors.toSet());
         Set<String> declaredNames = Set.copyOf(directory.options().columnNames());
-        PartitionPath partition = directory.getPartition(entry);
-        TextFile file = new TextFile(storage, entry);
         try {
+            PartitionPath partition = directory.getPartition(entry);
             TextRecords records = openRecords(file, directory.options(), partition, split.range());
             return new RowObjectSource<>(
                     Iterators.transform(records, record -> {

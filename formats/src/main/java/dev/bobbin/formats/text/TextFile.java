@@ -76,6 +76,10 @@ public final class TextFile implements AutoCloseable {
         return bufferOffset + position;
     }
 
+    public FileEntry getEntry() {
+        return file.getEntry();
+    }
+
     InputFile getInput() {
         return file;
     }

@@ -3,7 +3,6 @@ package dev.bobbin.testing.gateway;
 import static dev.bobbin.testing.gateway.RawClient.getId;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +61,6 @@ class QueryStatisticsIT {
 
     /** The first 100,000 rows are 60% of the file, and more than the estimated row count of the whole file. */
     @Test
-    @ExpectedFailure("rows-read-is-an-estimate")
     void countsTheBytesOfAPartialScan() throws IOException {
         JsonNode statistics =
                 fetchStatistics(client.post("SELECT max(note) FROM (SELECT note FROM lake.sales.notes LIMIT 100000)"));
