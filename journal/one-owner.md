@@ -4,8 +4,8 @@
 
 Release 0.3.0 let the gateways' store start a detached statement and acknowledge a cancel, while a cluster's log decided everything else.
 Each fix for a disagreement between the two added state: commit leases, a registration for each gateway, three files in its data directory,
-saved polls, the store's identity, and a list of resolved queries that was copied to every log. Ten tests still failed, with proofs that no
-fix exists. For example, a leader that hears no gateway cannot tell a dead one from one that has acknowledged a cancel, so every commit had
+saved polls, the store's identity, and a list of resolved queries that was copied to every log. Eleven tests were still expected to fail, most with a
+proof that no fix exists. For example, a leader that hears no gateway cannot tell a dead one from one that has acknowledged a cancel, so every commit had
 to [wait for a gateway](bugs/commit-waits-for-gateway.md). Every proof assumed that a gateway may acknowledge by itself.
 
 ## Decision
@@ -29,6 +29,13 @@ to [wait for a gateway](bugs/commit-waits-for-gateway.md). Every proof assumed t
 | Order of waiting statements in an outage of the store | Hold every statement of a user with a limit | With a limit for all users, an outage of the store would stop the service. No acknowledged statement waits in the store any more, so none of those can be overtaken |
 
 None of the rejected options was built.
+
+## Results
+
+- The main sources lost 1,814 lines and gained 1,147.
+- In the simulator, a cancel that arrives 750 ms after an election loses to the commit without the delay of one second, and wins with it. With
+  real processes and 9 s without a quorum, the held cancel won in 3 of 3 runs.
+- The cost: a statement under `detached = true` whose client leaves while it waits in a gateway ran in 0.3.0, and is now abandoned.
 
 ## Wrong guesses
 
