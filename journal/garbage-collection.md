@@ -39,6 +39,11 @@ writes its records beside the owner's. The collector therefore acts only on a re
 - `back-up-catalog` used the row of `bobbin_origins` to tell an emptied catalog from a wrong database. It now uses the ledger.
 - `CREATE TABLE` with a `location` required an empty directory, which a drop no longer leaves. It accepts the files of tables dropped there.
 
+## Checked on a cluster
+
+Tables and views that 0.1.0, 0.2.0 and 0.3.0 wrote in a directory and a JDBC catalog were dropped and collected without a remaining file, and the
+tables restored in between. After 24 builds that swap a table, with a retention of 2 s and a killed leader, the 4 files of the last build remained.
+
 ## What remains
 
 If an operator claims storage that an unknown catalog also uses, and that catalog does not write to the table, its files go after the

@@ -24,10 +24,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.LocationUtil;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +39,9 @@ import org.jspecify.annotations.Nullable;
  * created after that listing.
  *
  * @param hasLedger whether the record of a dropped table always has its last version
+ * @param claimCheck throws for the location of a table whose manifests need not be read, since its files stay
  */
-record DeletionPlanner(FileStorage storage, boolean hasLedger) {
+record DeletionPlanner(FileStorage storage, boolean hasLedger, Consumer<String> claimCheck) {
     /** Another engine's file of less than this age may be of a table that it has not committed yet. */
     private static final Duration MAX_FOREIGN_WRITE_DURATION = Duration.ofDays(1);
 
@@ -58,12 +61,13 @@ record DeletionPlanner(FileStorage storage, boolean hasLedger) {
                         .map(view -> planView(view, requireNonNull(record.metadataLocation())))
                         .orElse(DeletionPlan.EMPTY);
             case EXPIRE_SNAPSHOTS -> DeletionPlan.ofFiles(Set.copyOf(record.files()), Map.of());
-            case REMOVE_ORPHAN_FILES -> planOrphans(record.layout(), Set.copyOf(record.files()));
+            case REMOVE_ORPHAN_FILES -> planOrphans(record);
             case UNDROP_TABLE -> DeletionPlan.EMPTY;
         };
     }
 
     private DeletionPlan planTable(TableMetadata table, long dropEpochMillis, boolean isConfirmed) {
+        claimCheck.accept(LocationUtil.stripTrailingSlash(table.location()));
         MetadataDirectory directory = new MetadataDirectory(
                 storage, Listings.listIfPermitted(storage, IcebergLocations.getMetadataDirectory(table)));
         List<TableMetadata> versions = selectLastVersions(table, directory.readLaterVersions(table));
@@ -115,7 +119,14 @@ record DeletionPlanner(FileStorage storage, boolean hasLedger) {
                 true);
     }
 
-    private DeletionPlan planOrphans(RelationLayout table, Set<String> files) {
+    /** A name can be used again, so a file that was written after the record is no orphan of it. */
+    private DeletionPlan planOrphans(GarbageRecord record) {
+        RelationLayout table = record.layout();
+        Map<String, Instant> listing = new HashMap<>();
+        table.directories().forEach(directory -> listing.putAll(storage.listAllFiles(directory)));
+        Set<String> files = record.files().stream()
+                .filter(file -> listing.containsKey(file) && listing.get(file).toEpochMilli() <= record.epochMillis())
+                .collect(Collectors.toSet());
         MetadataDirectory directory = MetadataDirectory.list(storage, table.metadataDirectory());
         Map<String, String> uuids = directory.readUuids(List.of());
         // A table of format version 1 may have no UUID. Parsing tells its metadata from an incomplete file.

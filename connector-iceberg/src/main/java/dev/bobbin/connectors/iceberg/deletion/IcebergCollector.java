@@ -199,7 +199,7 @@ public final class IcebergCollector implements GarbageCollector {
     /** Takes records from {@code remaining}, and marks those whose files this cluster may delete. */
     private Map<Entry, DeletionPlan> planBatch(Queue<Entry> remaining, boolean isPurge, Report report) {
         DeletionPlanner planner = new DeletionPlanner(
-                storage, calls.callOnce("connect", metastore).hasLedger());
+                storage, calls.callOnce("connect", metastore).hasLedger(), this::checkClaimed);
         Set<String> owners =
                 claims.listAllOwners(requireNonNull(store.getWarehouse().root()));
         Map<Entry, DeletionPlan> plans = new LinkedHashMap<>();
@@ -213,11 +213,12 @@ public final class IcebergCollector implements GarbageCollector {
                     throw new DeferredDeletionException(
                             "a cluster without a claim has recorded them, which may use a copy of the catalog; call purge_garbage to delete them");
                 }
-                checkClaimed(header.layout().location());
                 DeletionPlan plan = store.findRecord(entry.location())
                         .map(record -> planner.planDeletion(record, isConfirmed))
                         .orElse(DeletionPlan.EMPTY);
-                header.layout().listClaimedDirectories(plan.streamFiles()).forEach(this::checkClaimed);
+                if (!plan.equals(DeletionPlan.EMPTY)) {
+                    header.layout().listClaimedDirectories(plan.streamFiles()).forEach(this::checkClaimed);
+                }
                 store.markDeletion(entry);
                 plans.put(entry, plan);
                 fileCount += 1 + plan.streamFiles().count();

@@ -224,6 +224,36 @@ class GarbageCollectionTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(location, ".parquet")).hasSize(1);
     }
 
+    @Test
+    void keepsANewFileWithTheNameOfAnOrphan() throws IOException {
+        Path file = Files.createFile(Path.of(getMetadata("t").location(), "data", "part-0.parquet"));
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+        lake.execute(Write.of(lake.catalog().beginRemoveOrphanFiles(createKey(), "s", "t", Duration.ofDays(1))));
+        Files.setLastModifiedTime(
+                file, FileTime.fromMillis(lake.listGarbage().getFirst().recordedEpochMillis() + 1000));
+
+        second.collectGarbage();
+
+        assertThat(file).exists();
+        assertThat(lake.listGarbage()).isEmpty();
+    }
+
+    /** The JSON is the stored format, without the optional version and checksum. */
+    @Test
+    void collectsAStoredRecord() throws IOException {
+        Path file = Files.createFile(warehouse.resolve("s/expired.parquet"));
+        Path directory = warehouse.resolve(".bobbin-garbage").resolve(type.equals("iceberg") ? "catalog-log" : "lake");
+        Files.writeString(Files.createDirectories(directory).resolve("a-b.garbage"), """
+                {"key": "a", "cause": "EXPIRE_SNAPSHOTS", "name": {"schema": "s", "name": "u"}, "cluster": "c1-1", "epochMillis": 1,
+                 "layout": {"uuid": "b", "location": "%1$s/u", "metadataDirectory": "%1$s/u/metadata",
+                            "directories": ["%1$s/u/data"], "mayImportFiles": false},
+                 "metadataLocation": null, "files": ["%2$s"]}""".formatted(warehouse, file));
+
+        lake.collectGarbage();
+
+        assertThat(file).doesNotExist();
+    }
+
     private Write prepareUndrop() {
         return Write.of(lake.catalog().beginUndropTable(createKey(), "s", "t"));
     }
