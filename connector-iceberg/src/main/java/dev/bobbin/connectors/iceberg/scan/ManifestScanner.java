@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -49,6 +50,7 @@ import org.apache.iceberg.TableScan;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
@@ -78,13 +80,21 @@ public final class ManifestScanner {
     private final Supplier<Map<String, Long>> groupSequenceNumbers = Suppliers.memoize(this::readGroupSequenceNumbers);
     private final ImportSchemas importSchemas;
     private final WrittenSchemas writtenSchemas;
+    private final ImportedMetrics importedMetrics;
+    private final Supplier<Map<Integer, PartitionSpec>> specsById;
+    private final Supplier<Map<String, ManifestFile>> manifestsByLocation;
+    private final Map<String, Set<Integer>> mismatchedIdsByManifest = new ConcurrentHashMap<>();
 
     ManifestScanner(
-            SnapshotDescriptor descriptor, FileIO files, WrittenSchemas writtenSchemas, MetadataLog metadataLog) {
+            SnapshotDescriptor descriptor, FileIO files, WrittenSchemas writtenSchemas, ImportedMetrics importedMetrics, MetadataLog metadataLog) {
         this.writtenSchemas = writtenSchemas;
         this.descriptor = descriptor;
         this.files = files;
         snapshot = descriptor.snapshotJson() == null ? null : SnapshotParser.fromJson(descriptor.snapshotJson());
+        this.importedMetrics = importedMetrics;
+        specsById = Suppliers.memoize(() -> createTable(requireNonNull(snapshot), Set.of()).specs());
+        manifestsByLocation = Suppliers.memoize(() -> requireNonNull(snapshot).dataManifests(files).stream()
+                .collect(Collectors.toMap(ManifestFile::path, manifest -> manifest, (first, _) -> first)));
         importSchemas =
                 new ImportSchemas(descriptor, () -> requireNonNull(snapshot).dataManifests(files), files, metadataLog);
     }
@@ -107,7 +117,7 @@ public final class ManifestScanner {
             return;
         }
         Set<Integer> promotedIds = checkWrittenTypes(snapshot);
-        Set<String> unreliable = getColumnsWithUnreliableMetrics();
+        Set<String> unreliable = getColumnsWithUnreliableMetrics(findMismatchedIds(snapshot, filter));
         Set<String> undecodable = Sets.union(
                 unreliable,
                 promotedIds.stream().map(ManifestScanner::getFieldName).collect(Collectors.toSet()));
@@ -156,7 +166,7 @@ public final class ManifestScanner {
         return number == 0 ? groupSequenceNumbers.get().getOrDefault(file.location(), 0L) : number;
     }
 
-    /** Returns whether no moved name affects the metrics that the manifest has for {@code fieldIds} in {@code file}. */
+    /** Returns whether no moved name or import affects the metrics that the manifest has for {@code fieldIds} in {@code file}. */
     public boolean hasReliableMetrics(DataFile file, Set<Integer> fieldIds) {
         Map<Integer, Long> valueCounts = requireNonNullElse(file.valueCounts(), Map.of());
         return Collections.disjoint(
@@ -164,7 +174,37 @@ public final class ManifestScanner {
                                 .nameHistory()
                                 .getIdsWithUnreliableMetrics(getSequenceNumber(file), valueCounts.keySet()),
                         fieldIds)
-                && Collections.disjoint(descriptor.reusedNames().staleFieldIds(), fieldIds);
+                && Collections.disjoint(descriptor.reusedNames().staleFieldIds(), fieldIds)
+                && (descriptor.nameMappingJson() == null
+                        || fieldIds.isEmpty()
+                        || Collections.disjoint(findMismatchedIds(file), fieldIds));
+    }
+
+    private Set<Integer> findMismatchedIds(DataFile file) {
+        return mismatchedIdsByManifest.computeIfAbsent(file.manifestLocation(), location -> importedMetrics.findMismatchedIds(
+                descriptor, List.of(requireNonNull(manifestsByLocation.get().get(location))), specsById.get()));
+    }
+
+    /** Verifies the metrics that a scan would compare with {@code filter}, or with those of equality deletes. */
+    private Set<Integer> findMismatchedIds(Snapshot scanned, Expression filter) {
+        if (descriptor.nameMappingJson() == null
+                || (filter.op() == Expression.Operation.TRUE && !mayHaveEqualityDeletes(scanned))) {
+            return Set.of();
+        }
+        Map<Integer, PartitionSpec> specs = specsById.get();
+        Map<Integer, ManifestEvaluator> evaluators = new HashMap<>();
+        List<ManifestFile> manifests = scanned.dataManifests(files).stream()
+                .filter(manifest -> evaluators
+                        .computeIfAbsent(
+                                manifest.partitionSpecId(), id -> ManifestEvaluator.forRowFilter(filter, specs.get(id), true))
+                        .eval(manifest))
+                .toList();
+        return importedMetrics.findMismatchedIds(descriptor, manifests, specs);
+    }
+
+    private boolean mayHaveEqualityDeletes(Snapshot scanned) {
+        return !scanned.deleteManifests(files).isEmpty()
+                && (scanned.summary() == null || !"0".equals(scanned.summary().get(SnapshotSummary.TOTAL_EQ_DELETES_PROP)));
     }
 
     private Map<String, Long> readGroupSequenceNumbers() {
@@ -188,9 +228,9 @@ public final class ManifestScanner {
         return descriptor.reusedNames().sumFieldSizes(file);
     }
 
-    private Set<String> getColumnsWithUnreliableMetrics() {
+    private Set<String> getColumnsWithUnreliableMetrics(Set<Integer> mismatchedIds) {
         return Stream.concat(
-                        descriptor.nameHistory().getIdsWithUnreliableMetrics().stream(),
+                        Sets.union(descriptor.nameHistory().getIdsWithUnreliableMetrics(), mismatchedIds).stream(),
                         descriptor.reusedNames().staleFieldIds().stream())
                 .map(ManifestScanner::getFieldName)
                 .collect(Collectors.toSet());

@@ -39,7 +39,7 @@ record MappingSelector(
 
     /** The recorded moves of a name decide, unless another engine may have changed it too, or the metrics contradict them. */
     List<MappedFields> selectMappings() {
-        if (snapshot.reusedNames().isEmpty() || hasFieldIds()) {
+        if (snapshot.reusedNames().isEmpty() || WrittenSchemas.hasFieldIds(footer.schema())) {
             return listMappings(List.of());
         }
         Set<ImportedName> unrecordedNames =
@@ -52,11 +52,6 @@ record MappingSelector(
         return unrestricted.getKey().missingFieldCount() < expected.getKey().missingFieldCount()
                 ? unrestricted.getValue()
                 : expected.getValue();
-    }
-
-    private boolean hasFieldIds() {
-        return footer.schema().fields().stream()
-                .allMatch(field -> field.header().id() != ParquetField.NO_ID);
     }
 
     /** Returns those with the fewest conflicts among the recorded mappings and those with the possible names of each schema. */

@@ -37,6 +37,7 @@ public final class SplitReader {
     private final FooterCache footers;
     private final FileIO manifestFiles;
     private final WrittenSchemas writtenSchemas;
+    private final ImportedMetrics importedMetrics;
     private final MetadataLog metadataLog;
     private final DeleteLoader deleteLoader;
     private final Cache<SnapshotDescriptor, DeleteIndex> deleteIndexes = Caffeine.newBuilder()
@@ -50,12 +51,13 @@ public final class SplitReader {
         this.footers = footers;
         manifestFiles = StorageFileIo.createWithManifestCache(storage);
         writtenSchemas = new WrittenSchemas(storage, footers, manifestFiles);
+        importedMetrics = new ImportedMetrics(writtenSchemas, manifestFiles);
         metadataLog = new MetadataLog(manifestFiles);
         deleteLoader = new DeleteLoader(storage, footers);
     }
 
     public ManifestScanner createScanner(SnapshotDescriptor snapshot) {
-        return new ManifestScanner(snapshot, manifestFiles, writtenSchemas, metadataLog);
+        return new ManifestScanner(snapshot, manifestFiles, writtenSchemas, importedMetrics, metadataLog);
     }
 
     public BatchSource openSplit(SnapshotDescriptor snapshot, IcebergSplit split, ScanRequest request) {

@@ -112,7 +112,7 @@ final class TypeChanges {
     }
 
     /** Returns whether a bound or a partition value of a column that a file stores as {@code stored} decodes as {@code current}. */
-    private static boolean hasSameEncoding(Type stored, Type current) {
+    static boolean hasSameEncoding(Type stored, Type current) {
         return stored == SimpleType.UNKNOWN
                 || current == SimpleType.UNKNOWN
                 || (ValueConverter.hasKernel(stored, current)

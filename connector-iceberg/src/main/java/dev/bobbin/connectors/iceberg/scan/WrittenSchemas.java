@@ -8,6 +8,7 @@ import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.formats.parquet.ParquetField;
+import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -56,6 +57,25 @@ final class WrittenSchemas {
 
     /** Returns one sample for each distinct schema of the live files of {@code manifests}. */
     List<Sample> listSamples(List<ManifestFile> manifests) {
+        Map<String, List<Sample>> samples = indexSamples(manifests);
+        return selectDistinct(
+                manifests.stream().flatMap(manifest -> samples.getOrDefault(manifest.path(), List.of()).stream()));
+    }
+
+    /** Returns those {@code manifests} that have a commit of files without field IDs. */
+    List<ManifestFile> selectManifestsWithImports(List<ManifestFile> manifests) {
+        Map<String, List<Sample>> samples = indexSamples(manifests);
+        return manifests.stream()
+                .filter(manifest -> samples.getOrDefault(manifest.path(), List.of()).stream()
+                        .anyMatch(sample -> !hasFieldIds(sample.schema())))
+                .toList();
+    }
+
+    static boolean hasFieldIds(ParquetField.Struct schema) {
+        return schema.fields().stream().allMatch(field -> field.header().id() != ParquetField.NO_ID);
+    }
+
+    private Map<String, List<Sample>> indexSamples(List<ManifestFile> manifests) {
         Map<String, List<Sample>> samples = new HashMap<>(samplesByManifest.getAllPresent(
                 manifests.stream().map(ManifestFile::path).toList()));
         List<ManifestFile> uncached = manifests.stream()
@@ -78,8 +98,7 @@ final class WrittenSchemas {
                 samplesByManifest.put(location, distinct);
             }
         });
-        return selectDistinct(
-                manifests.stream().flatMap(manifest -> samples.getOrDefault(manifest.path(), List.of()).stream()));
+        return samples;
     }
 
     private static List<Sample> selectDistinct(Stream<Sample> samples) {
@@ -100,20 +119,23 @@ final class WrittenSchemas {
     }
 
     private Optional<Sample> readSample(Commit commit) {
-        for (ManifestEntries.Entry entry : commit.entries()) {
-            FileEntry file = new FileEntry(entry.location(), entry.sizeBytes(), "");
-            try {
-                return Optional.of(new Sample(
-                        entry.location(),
-                        footers.getFooter(storage, file, SplitPlanner.getImportId(commit.manifestLocation()))
-                                .schema()));
-            } catch (BobbinException e) {
-                // A damaged file fails only the queries that scan it, and can be deleted by its path.
-                if (e.getFailure().retryable()) {
-                    throw e;
-                }
+        return commit.entries().stream()
+                .flatMap(entry -> findFooter(commit.manifestLocation(), entry.location(), entry.sizeBytes())
+                        .map(footer -> new Sample(entry.location(), footer.schema()))
+                        .stream())
+                .findFirst();
+    }
+
+    /** Returns empty for a damaged file, which fails only the queries that scan it, and can be deleted by its path. */
+    Optional<ParquetFooter> findFooter(String manifestLocation, String location, long sizeBytes) {
+        try {
+            return Optional.of(footers.getFooter(
+                    storage, new FileEntry(location, sizeBytes, ""), SplitPlanner.getImportId(manifestLocation)));
+        } catch (BobbinException e) {
+            if (e.getFailure().retryable()) {
+                throw e;
             }
+            return Optional.empty();
         }
-        return Optional.empty();
     }
 }

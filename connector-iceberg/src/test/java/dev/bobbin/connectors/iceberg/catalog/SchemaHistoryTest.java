@@ -14,6 +14,7 @@ import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.TableVersion;
 import dev.bobbin.spi.write.SaveMode;
@@ -361,6 +362,8 @@ class SchemaHistoryTest extends SharedTableFixture {
         truncateMetadataLog();
         assertThat(Scans.readRows(catalog, getTable(), "title", "name"))
                 .containsExactly(List.of(Value.NULL, Value.of("a")));
+        // The manifest still counts no NULL in the field title.
+        assertThat(countSplits(getTable(), TestPredicates.call(Operators.IS_NULL, new Expression.ColumnReference(1, VarcharType.VARCHAR)))).isOne();
     }
 
     @ParameterizedTest

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
@@ -36,6 +37,8 @@ import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
@@ -158,6 +161,46 @@ class TypeChangeTest extends SharedTableFixture {
         assertRefused(filter);
     }
 
+    /** Spark's {@code add_files} checks no types, and encodes each bound as its file stores the value. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            long           | bigint         | double        | 7          | double        | 7
+            decimal(12, 4) | decimal(12, 4) | decimal(9, 2) | 7          | decimal(9, 2) | 7
+            string         | varchar        | integer       | 7          | int           | 7
+            timestamp      | timestamp      | date          | 2024-03-01 | date          | 2024-03-01
+            timestamp      | timestamp      | timestamp_ms  | 2024-03-01 | long          | 1709251200000
+            """)
+    void ignoresTheBoundsOfAnImportedFileOfAnotherType(
+            String type, String sqlType, String storedSqlType, String value, String boundType, String bound)
+            throws IOException {
+        recreateTable(type);
+        table.updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit();
+        DataFile regularFile = describeImport(sqlType, value, createMetrics(value));
+        DataFile otherFile = describeImport(storedSqlType, value, createMetrics(Types.fromPrimitiveString(boundType), bound));
+        table.newAppend().appendFile(regularFile).appendFile(otherFile).commit();
+        Value stored = Scans.readRows(catalog, getTable(), "c").getFirst().getFirst();
+        var columnType = IcebergTypes.toType(table.schema().findType(2));
+
+        assertThat(countSplits(getTable(), TestPredicates.compare(Operators.EQUAL, 1, columnType, stored))).isEqualTo(2);
+        for (String operator : List.of(Operators.LESS_THAN, Operators.GREATER_THAN)) {
+            assertThat(getLakehouse().catalog().beginDeleteFiles(getLakehouse().createKey(), getTable(), TestPredicates.compare(operator, 1, columnType, stored))).isEmpty();
+        }
+
+        table.newDelete().deleteFile(otherFile).commit();
+        assertThat(countSplits(getTable(), TestPredicates.compare(Operators.LESS_THAN, 1, columnType, stored))).isZero();
+    }
+
+    private DataFile describeImport(String sqlType, String value, Metrics metrics) throws IOException {
+        Path file = writeFile("SELECT 1 AS id, '%s'::%s AS c".formatted(value, sqlType), "{}");
+        return DataFiles.builder(table.spec())
+                .withPath(file.toString())
+                .withFileSizeInBytes(Files.size(file))
+                .withMetrics(metrics)
+                .build();
+    }
+
     private void assertRefused(Expression filter) {
         for (ThrowingCallable statement : List.<ThrowingCallable>of(
                 () -> countSplits(getTable(), filter),
@@ -234,7 +277,10 @@ class TypeChangeTest extends SharedTableFixture {
     }
 
     private Metrics createMetrics(String value) {
-        Type type = table.schema().findType(2);
+        return createMetrics(table.schema().findType(2), value);
+    }
+
+    private static Metrics createMetrics(Type type, String value) {
         Object bound = switch (type) {
             case Types.TimestampType _ -> toMicros(value);
             case Types.DecimalType decimal -> new BigDecimal(value).setScale(decimal.scale());
