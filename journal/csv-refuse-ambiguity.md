@@ -26,7 +26,10 @@ ambiguous value fails only the queries that read its column.
 A report's first subtotal is the sum of all rows above it, so one running sum and one comparison for each label replace the two searches and
 the rules for constant columns, bit masks and footers. The rules that told lists of IDs from decimal commas are gone too.
 
+That rule alone refused ordinary files: one that starts with `All,0`, or whose third film is `3,Total Recall`. Above further data, a zero now
+counts for nothing, and a repeated value or a row number needs a second match.
+
 ## Cost
 
-Eight test files whose row has a label and, by chance, a sum were read and now need `"totalsRow": false`. Pivot tables with years need
+Six test files whose row has a label and, by chance, a sum were read and now need `"totalsRow": false`. Pivot tables with years need
 `"header": true`. A column in which every value is like `1.234`, in a file without any sign of decimal commas, is still read as fractions.

@@ -45,6 +45,7 @@ class CsvAmbiguityTest extends TextTableFixture {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             city~Leeds~""~York         | Leeds~NULL~York | Leeds~~York
+            "city"~"Leeds"~""~"York"   | Leeds~NULL~York | Leeds~~York
             "id","city"~1,"Leeds"~2,"" | 1,Leeds~2,NULL  | 1,Leeds~2,
             """)
     void quotedNullOfPandasNeedsADeclaration(String text, String rowsIfNull, String rowsIfEmpty) throws IOException {
@@ -52,6 +53,17 @@ class CsvAmbiguityTest extends TextTableFixture {
         assertThat(formatDeclaredRows("{\"quotedEmptyIsNull\": true}")).isEqualTo(rowsIfNull);
         assertThat(formatDeclaredRows("{\"nullValues\": [\"\"]}")).isEqualTo(rowsIfNull);
         assertThat(formatDeclaredRows("{\"quotedEmptyIsNull\": false}")).isEqualTo(rowsIfEmpty);
+    }
+
+    @Test
+    void unquotedTextInALaterRowShowsThatQuotesMarkTheEmptyString() throws IOException {
+        writeFile("a.csv", "1,\"\"\n2,Leeds\n");
+        assertThat(formatDeclaredRows("{\"header\": false, \"columns\": {\"id\": \"int\", \"city\": \"varchar\"}}")).isEqualTo("1,~2,Leeds");
+    }
+
+    @Test
+    void unquotedInfinityOfPandasIsNoText() throws IOException {
+        assertRefused("\"n\",\"city\"~inf,\"Leeds\"~1e+30,\"\"", 3, "column city may be NULL", "quotedEmptyIsNull");
     }
 
     @Test

@@ -86,11 +86,13 @@ class CsvTotalsTest extends TextTableFixture {
             strings = {
                 "permission,mask~Read,1~Write,2~Execute,4~All,7",
                 "id,name,kind~0,BP,supplier~1,Eni,supplier~2,Esso,supplier~3,Total,supplier",
-                "audience,views~All,10~Staff,5~Guests,15~All,30",
                 "audience,views,clicks~Staff,10,1~Guests,5,1~Bots,15,1~All,30,9",
                 "name,currency,count,amount~BP,EUR,2,100~Eni,EUR,2,250~Esso,EUR,1,30~Total,EUR,5,70",
                 "supplier,country,amount~BP,UK,1~Eni,IT,2~Total,FR,3",
-                "supplier,amount~BP,1~Total,1~Eni,2",
+                "depot,amount~East,6~East Total,6~Bath,4~Wells,5~South Total,9~Hull,7",
+                "depot,amount~East,6~East Total,6~West,4~West Total,4~Hull,7",
+                "depot,amount~East,0~East Total,0~Bath,4~Wells,5~South Total,9",
+                "depot,amount~East,6~East Total,6~Grand Total,6",
                 "item,amount~Soap,1~Floss,2~Colgate Total,3~Soap,4",
                 "depot,year,amount~Leeds,2024,10~York,2024,20~Subtotal,2024,30~Hull,2025,7",
                 "year,depot,amount~2024,Leeds,1~2024,York,2~2024,Total,3~2025,Hull,7~2025,Total,7"
@@ -100,6 +102,20 @@ class CsvTotalsTest extends TextTableFixture {
         assertThatThrownBy(this::readRows).hasMessageContaining("totalsRow");
 
         writeFile("_schema.json", "{\"totalsRow\": false}");
+        assertThat(formatRows()).isEqualTo(lines.substring(lines.indexOf('~') + 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "audience,errors~All,0~Staff,0~All,0~Guests,5",
+                "audience,views~All,10~Staff,5~Guests,15~All,30",
+                "supplier,amount~BP,1~Total,1~Eni,2",
+                "id,title~1,Alien~2,Heat~3,Total Recall~4,Up",
+                "stars,review~5,Great~5,A total delight~1,Bad"
+            })
+    void readsALabelBesideAZeroARepeatedValueOrARowNumber(String lines) throws IOException {
+        writeFile("a.csv", lines.replace('~', '\n') + "\n");
         assertThat(formatRows()).isEqualTo(lines.substring(lines.indexOf('~') + 1));
     }
 

@@ -48,6 +48,19 @@ final class ColumnSums {
                 .anyMatch(index -> hasOnlySums(row) || (sums[index] != 0 && isSumOfSeveralValues(row, index)));
     }
 
+    /** Returns whether {@code row} has a sum that is no zero, repeated value or row number. */
+    boolean hasSumOfSeveralValues(List<String> row) {
+        return listSumIndexes(row).anyMatch(index -> sums[index] != 0 && isSumOfSeveralValues(row, index));
+    }
+
+    boolean hasNonzeroSum(List<String> row) {
+        return listSumIndexes(row).anyMatch(index -> sums[index] != 0);
+    }
+
+    boolean hasNumber(List<String> row) {
+        return listNumberIndexes(row).findAny().isPresent();
+    }
+
     /** Skipping a row needs more evidence than refusing it: a likely rounding error, and no text beside a sum of only zeros. */
     boolean hasCertainSum(List<String> row) {
         boolean hasOnlyLabel = row.stream()

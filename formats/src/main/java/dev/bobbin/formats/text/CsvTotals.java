@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a CSV file that have both a label such as {@code Total} and the sum of a column. Every other row is data. */
@@ -22,6 +23,7 @@ final class CsvTotals {
     /** Finds the word in {@code North Total} and {@code Total for May}. */
     private static final Pattern TOTAL_WORD = Pattern.compile("\\b(totals?|sum)\\b", Pattern.CASE_INSENSITIVE);
 
+    private static final String AMBIGUOUS_ROW = "this row may be data, or hold the totals or subtotals of those above it";
     private static final String FILTER_REMEDY =
             "remove such rows, or set totalsRow to false in %s and filter them in the query"
                     .formatted(TextOptions.DECLARATION_FILE_NAME);
@@ -37,11 +39,20 @@ final class CsvTotals {
     /** Such a label may be a name, and beside many signed fractions any small value is within the worst rounding error of their sum. */
     private boolean hasRepeatedLabel;
 
+    /** The sums below the last row that {@link #mayMatchByChance}, until the next label decides. Empty if there is no such row. */
+    private List<ColumnSums> groupSums = List.of();
+
+    private int chanceMatchCount;
+
     CsvTotals(TextFile file, TextOptions options, int columnCount) {
         this.file = file;
         this.options = options;
         this.columnCount = columnCount;
-        sumsByNotation = List.of(new ColumnSums(columnCount, '.'), new ColumnSums(columnCount, ','));
+        sumsByNotation = createSums();
+    }
+
+    private List<ColumnSums> createSums() {
+        return List.of(new ColumnSums(columnCount, '.'), new ColumnSums(columnCount, ','));
     }
 
     /**
@@ -77,7 +88,9 @@ final class CsvTotals {
                     lastRow,
                     "the last row may be data, since it has the sum of the others but no cell 'Total', or the reverse");
         }
-        requireDataRow(lastRow, values, true);
+        if (isCandidate(values, true) && hasSum(values)) {
+            throw createError(lastRow, AMBIGUOUS_ROW);
+        }
         return OptionalLong.empty();
     }
 
@@ -93,25 +106,47 @@ final class CsvTotals {
                 }
                 List<String> values = listValues(row);
                 String label = findLabel(values);
-                if (label != null) {
-                    requireDataRow(
-                            row, values, row.offset() >= lastRows.getFirst().offset());
+                if (label != null && isCandidate(values, row.offset() >= lastRows.getFirst().offset())) {
+                    if (hasSum(values)) {
+                        if (!mayMatchByChance(row, values, lastRows)) {
+                            throw createError(row, AMBIGUOUS_ROW);
+                        }
+                        groupSums = createSums();
+                        sumsByNotation.forEach(sums -> sums.addRow(values));
+                        continue;
+                    }
+                    groupSums = List.of();
                     if (dataLabels.add(label)
                             && options.totalsRow() == null
                             && lastRows.stream().noneMatch(other -> isCandidate(listValues(other), true))) {
                         return false;
                     }
                 }
-                sumsByNotation.forEach(sums -> sums.addRow(values));
+                listSums().forEach(sums -> sums.addRow(values));
             }
         }
         return true;
     }
 
-    private void requireDataRow(Cells row, List<String> values, boolean isNearEnd) {
-        if (isCandidate(values, isNearEnd) && hasSum(values)) {
-            throw createError(row, "this row may be data, or hold the totals or subtotals of those above it");
+    /** Above further data, a zero is no evidence of a total. Nor is the first repeated value or row number, unless it is labeled a subtotal. */
+    private boolean mayMatchByChance(Cells row, List<String> values, List<Cells> lastRows) {
+        boolean isZero = listSums().noneMatch(sums -> sums.hasNonzeroSum(values));
+        boolean precedesData = lastRows.stream()
+                .filter(other -> other.offset() > row.offset())
+                .map(this::listValues)
+                .anyMatch(other -> (isZero || findLabel(other) == null) && sumsByNotation.getFirst().hasNumber(other));
+        if (options.totalsRow() != null || !precedesData || listSums().anyMatch(sums -> sums.hasSumOfSeveralValues(values))) {
+            return false;
         }
+        if (isZero) {
+            return true;
+        }
+        chanceMatchCount++;
+        return chanceMatchCount == 1 && !"subtotal".equals(findLabel(values));
+    }
+
+    private Stream<ColumnSums> listSums() {
+        return Stream.concat(sumsByNotation.stream(), groupSums.stream());
     }
 
     /**
@@ -120,11 +155,18 @@ final class CsvTotals {
      */
     private boolean isCandidate(List<String> values, boolean isNearEnd) {
         String label = findLabel(values);
-        return label != null && (!dataLabels.contains(label) || (isNearEnd && hasTotalLabel(values)));
+        return label != null && (!dataLabels.contains(label) || (isNearEnd && hasTotalLabel(values) && !isCategory(label, values)));
+    }
+
+    /** A repeated {@code All}, or {@code Total} beside other text, is a value of its column. Comparing it would read the whole file again. */
+    private boolean isCategory(String label, List<String> values) {
+        return hasRepeatedLabel
+                && (label.equals("all")
+                        || values.stream().filter(text -> text.chars().anyMatch(Character::isLetter) && NumberText.parse(text) == null).count() > 1);
     }
 
     private boolean hasSum(List<String> values) {
-        return sumsByNotation.stream().anyMatch(sums -> sums.hasSum(values, hasRepeatedLabel));
+        return listSums().anyMatch(sums -> sums.hasSum(values, hasRepeatedLabel));
     }
 
     private static boolean hasTotalLabel(List<String> values) {

@@ -2,6 +2,7 @@ package dev.bobbin.formats.text;
 
 import dev.bobbin.formats.text.CsvTokenizer.Cells;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -10,6 +11,8 @@ enum QuotedEmptyCell {
     NULL,
     EMPTY_STRING,
     AMBIGUOUS;
+
+    private static final Pattern NON_FINITE_NUMBER = Pattern.compile("(?i)-?(inf|infinity|nan)");
 
     /**
      * Quotes mark the empty string only if the writer would not also quote a NULL. pandas does that in a file of one column, and
@@ -24,13 +27,14 @@ enum QuotedEmptyCell {
         if (firstRows.stream()
                 .allMatch(row -> row.isBlankLine()
                         || listUnquotedCells(row, columnCount).findAny().isEmpty())) {
-            return NULL;
+            return columnCount > 1 ? NULL : AMBIGUOUS;
         }
         boolean hasUnquotedNull = firstRows.stream()
                 .flatMap(row -> listUnquotedCells(row, columnCount))
                 .anyMatch(text -> text.isEmpty() || options.nullValues().contains(text));
-        boolean hasUnquotedText = listUnquotedCells(firstRows.getFirst(), columnCount)
-                .anyMatch(text -> TextValues.classifyText(text) == TypeInference.Kind.TEXT);
+        boolean hasUnquotedText = firstRows.stream()
+                .flatMap(row -> listUnquotedCells(row, columnCount))
+                .anyMatch(text -> TextValues.classifyText(text) == TypeInference.Kind.TEXT && !NON_FINITE_NUMBER.matcher(text).matches());
         return hasUnquotedNull || (columnCount > 1 && hasUnquotedText) ? EMPTY_STRING : AMBIGUOUS;
     }
 
