@@ -15,6 +15,10 @@ import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.type.StoredTypes;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.BitSet;
+import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.RowType;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -81,10 +85,23 @@ final class SchemaUnion {
         Map<String, Type> partitionTypes =
                 types.containsValue(SimpleType.UNKNOWN) ? PartitionPath.inferTypes(partitions) : Map.of();
         Map<String, Type> completeTypes = new LinkedHashMap<>(types);
-        for (Map.Entry<String, Type> fallback : Iterables.concat(partitionTypes.entrySet(), fallbackTypes.entries())) {
+        // An empty list, or a row of NULLs, has no value in a leaf, but only its own structure can hold it.
+        List<Map.Entry<String, Type>> fallbacks = fallbackTypes.entries().stream()
+                .sorted(Comparator.comparingInt(entry -> -countGroups(entry.getValue())))
+                .toList();
+        for (Map.Entry<String, Type> fallback : Iterables.concat(partitionTypes.entrySet(), fallbacks)) {
             completeTypes.computeIfPresent(
                     fallback.getKey(), (_, type) -> StoredTypes.completeType(type, fallback.getValue()));
         }
         return declaration.resolveColumns(completeTypes, partitions);
+    }
+
+    private static int countGroups(Type type) {
+        return switch (type) {
+            case ArrayType(Type element) -> 1 + countGroups(element);
+            case MapType map -> 1 + countGroups(map.valueType());
+            case RowType row -> 1 + row.fields().stream().mapToInt(field -> countGroups(field.type())).sum();
+            default -> 0;
+        };
     }
 }

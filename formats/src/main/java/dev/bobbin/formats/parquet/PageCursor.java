@@ -46,18 +46,13 @@ final class PageCursor implements AutoCloseable {
     private long unreadValueCount;
     private PageHeader header = new PageHeader();
     private @Nullable FlatVector dictionary;
+    private boolean hasPhysicalDictionary;
     private int maxDictionaryEntryBytes;
     private int valueSizeBytes;
 
     PageCursor(InputFile file, ParquetFooter.Chunk chunk, ParquetField.Primitive field, Type type) {
         this.field = field;
-        // The dictionary of a categorical column has entries even if no row refers to them.
-        boolean hasOnlyNulls = field.repetitionLevel() == 0
-                && field.header().definitionLevel() == 1
-                && chunk.nullCount() == chunk.valueCount();
-        converter = hasOnlyNulls
-                ? ValueConverter.createForNulls(type)
-                : ValueConverter.create(field.element(), type, chunk.calendar());
+        converter = ValueConverter.create(field.element(), type, chunk.calendar());
         pages = new PageReader(file, chunk);
         unreadValueCount = chunk.valueCount();
         chunkSizeBytes = chunk.uncompressedSizeBytes();
@@ -118,7 +113,7 @@ final class PageCursor implements AutoCloseable {
     /** Reads non-null values of {@code page} in the column's SQL type; see {@link ValueDecoder#read}. */
     Vector readValues(Page page, int valueCount, int @Nullable [] rows, int count) {
         Vector values = page.values().read(valueCount, rows, count);
-        return values instanceof FlatVector physicalValues ? converter.convert(physicalValues) : values;
+        return values instanceof FlatVector || hasPhysicalDictionary ? converter.convert(values.flatten()) : values;
     }
 
     private void readDictionary() {
@@ -129,7 +124,15 @@ final class PageCursor implements AutoCloseable {
         PageContent copy = PageContent.of(page.copy());
         int count = header.dictionary_page_header.num_values;
         ValueDecoder decoder = PlainDecoder.create(field.element(), copy, new ScratchArrays());
-        dictionary = converter.convert(decoder.read(count, null, count).flatten());
+        try {
+            dictionary = converter.convert(decoder.read(count, null, count).flatten());
+        } catch (ParquetErrors.TypeMismatchException _) {
+            // A categorical column has entries that no row refers to, so only the values that are read must convert.
+            dictionary = PlainDecoder.create(field.element(), PageContent.of(page.copy()), new ScratchArrays())
+                    .read(count, null, count)
+                    .flatten();
+            hasPhysicalDictionary = true;
+        }
         if (dictionary instanceof BytesVector entries) {
             maxDictionaryEntryBytes =
                     Arrays.stream(entries.lengths(), 0, count).max().orElse(0);

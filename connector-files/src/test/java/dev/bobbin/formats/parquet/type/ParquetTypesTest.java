@@ -3,6 +3,7 @@ package dev.bobbin.formats.parquet.type;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
@@ -36,6 +37,8 @@ class ParquetTypesTest {
             NULL::DOUBLE               | [DATE '2024-01-01'] | NULL
             NULL::DOUBLE[]             | 'text'             | NULL
             NULL::STRUCT(a INTEGER)    | MAP {'k': 1}       | NULL
+            NULL::DOUBLE               | []::BIGINT[]       | NULL
+            NULL::DOUBLE               | {a: NULL::BIGINT}  | NULL
             []::DOUBLE[]               | [7]                | []
             [NULL::DOUBLE]             | [{a: 'text'}]      | [NULL]
             {a: 1, b: NULL::DOUBLE}    | {a: 2, b: 'text'}  | {a: 1, b: NULL}
@@ -87,6 +90,7 @@ class ParquetTypesTest {
             decimal(4, 2)  | 1.5::DECIMAL(30, 10)           | 1.5::DECIMAL(4, 2)        | 100.0
             varchar        | 7                              | '7'                       | 7::DOUBLE
             bigint         | '7'                            | 7::BIGINT                 | '007'
+            varbinary      | 'text'                         | 'text'::BLOB              | 7
             boolean        | 1                              | true                      | 2
             array(integer) | [7::BIGINT]                    | [7]                       | {a: 7}
             """)
@@ -102,6 +106,17 @@ class ParquetTypesTest {
         assertThatThrownBy(() -> readRows("t"))
                 .hasMessageContaining("lossy.parquet")
                 .matches(failure -> Failure.from(failure).hasCode(ConnectorErrorCode.FILE_SCHEMA_MISMATCH));
+    }
+
+    /** The file is the Polars column {@code Series([None, '7'], dtype=Enum(['7', 'unused']))}, with one row in each row group. */
+    @Test
+    void ignoresUnusedDictionaryEntries() throws IOException {
+        Files.write(
+                Files.createDirectories(root.resolve("s/t")).resolve("a.parquet"),
+                Resources.toByteArray(Resources.getResource("unused-category.parquet")));
+        writeFile("expected/a", "SELECT unnest([NULL, 7]) AS c");
+        declareType("integer");
+        assertTableIsExpected();
     }
 
     @Test

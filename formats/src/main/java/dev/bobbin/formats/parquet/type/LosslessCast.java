@@ -46,6 +46,9 @@ final class LosslessCast implements ValueConverter {
 
     /** Without a cast between the types, the converter accepts only a column that has no value. */
     static ValueConverter create(Type source, Type target) {
+        if (source instanceof VarcharType && target == SimpleType.VARBINARY) {
+            return IDENTITY;
+        }
         if (isDefined(source, target)) {
             return new LosslessCast(source, target);
         }

@@ -21,11 +21,6 @@ public interface ValueConverter {
 
     FlatVector convert(FlatVector values);
 
-    /** Returns the converter for a column that has no value. */
-    static ValueConverter createForNulls(Type target) {
-        return values -> Vector.of(target, Collections.nCopies(values.size(), Value.NULL));
-    }
-
     /** Returns whether a kernel converts {@code source} to {@code target}. Only such a conversion is known to keep the values' order. */
     static boolean hasKernel(Type source, Type target) {
         return source == SimpleType.UNKNOWN
@@ -39,7 +34,7 @@ public interface ValueConverter {
         PrimitiveTypes.checkSupported(element);
         Type source = PrimitiveTypes.getType(element);
         if (source == SimpleType.UNKNOWN) {
-            return createForNulls(target);
+            return values -> Vector.of(target, Collections.nCopies(values.size(), Value.NULL));
         }
         if (!hasKernel(source, target)) {
             ValueConverter decoder = create(element, source, calendar);
