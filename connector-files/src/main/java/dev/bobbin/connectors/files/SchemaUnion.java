@@ -6,7 +6,10 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.filesystem.FileEntry;
@@ -15,9 +18,6 @@ import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.type.StoredTypes;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.BitSet;
-import dev.bobbin.core.type.ArrayType;
-import dev.bobbin.core.type.MapType;
-import dev.bobbin.core.type.RowType;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -100,7 +100,11 @@ final class SchemaUnion {
         return switch (type) {
             case ArrayType(Type element) -> 1 + countGroups(element);
             case MapType map -> 1 + countGroups(map.valueType());
-            case RowType row -> 1 + row.fields().stream().mapToInt(field -> countGroups(field.type())).sum();
+            case RowType row ->
+                1
+                        + row.fields().stream()
+                                .mapToInt(field -> countGroups(field.type()))
+                                .sum();
             default -> 0;
         };
     }

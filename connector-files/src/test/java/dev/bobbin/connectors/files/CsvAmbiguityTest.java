@@ -58,7 +58,8 @@ class CsvAmbiguityTest extends TextTableFixture {
     @Test
     void unquotedTextInALaterRowShowsThatQuotesMarkTheEmptyString() throws IOException {
         writeFile("a.csv", "1,\"\"\n2,Leeds\n");
-        assertThat(formatDeclaredRows("{\"header\": false, \"columns\": {\"id\": \"int\", \"city\": \"varchar\"}}")).isEqualTo("1,~2,Leeds");
+        assertThat(formatDeclaredRows("{\"header\": false, \"columns\": {\"id\": \"int\", \"city\": \"varchar\"}}"))
+                .isEqualTo("1,~2,Leeds");
     }
 
     @Test

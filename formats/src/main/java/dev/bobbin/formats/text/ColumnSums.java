@@ -1,8 +1,8 @@
 package dev.bobbin.formats.text;
 
+import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,15 +11,20 @@ final class ColumnSums {
     /** The share of a total that its own rounding may explain. */
     private static final double MAX_RELATIVE_ERROR = 0.02;
 
+    private static final CharMatcher FORMAT_CHARACTERS = CharMatcher.anyOf("%'.,\t")
+            .or(CharMatcher.forPredicate(character -> Character.getType(character) == Character.CURRENCY_SYMBOL
+                    || Character.getType(character) == Character.SPACE_SEPARATOR))
+            .precomputed();
+
     private final char decimalSeparator;
-    private final Pattern formatCharacters;
+    private final CharMatcher formatCharacters;
     private final double[] sums;
     private final double[] absoluteSums;
     private final long[] nonzeroCounts;
 
     ColumnSums(int columnCount, char decimalSeparator) {
         this.decimalSeparator = decimalSeparator;
-        formatCharacters = Pattern.compile("[\\p{Sc}\\h%'.,&&[^" + decimalSeparator + "]]");
+        formatCharacters = FORMAT_CHARACTERS.and(CharMatcher.isNot(decimalSeparator));
         sums = new double[columnCount];
         absoluteSums = new double[columnCount];
         nonzeroCounts = new long[columnCount];
@@ -126,6 +131,6 @@ final class ColumnSums {
     }
 
     private String removeFormat(String text) {
-        return formatCharacters.matcher(text).replaceAll("").replace(decimalSeparator, '.');
+        return formatCharacters.removeFrom(text).replace(decimalSeparator, '.');
     }
 }

@@ -1,5 +1,6 @@
 package dev.bobbin.formats.text;
 
+import com.google.common.base.CharMatcher;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.formats.text.CsvTokenizer.Cells;
@@ -23,7 +24,10 @@ final class CsvTotals {
     /** Finds the word in {@code North Total} and {@code Total for May}. */
     private static final Pattern TOTAL_WORD = Pattern.compile("\\b(totals?|sum)\\b", Pattern.CASE_INSENSITIVE);
 
-    private static final String AMBIGUOUS_ROW = "this row may be data, or hold the totals or subtotals of those above it";
+    private static final CharMatcher LETTERS = CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('A', 'Z'));
+
+    private static final String AMBIGUOUS_ROW =
+            "this row may be data, or hold the totals or subtotals of those above it";
     private static final String FILTER_REMEDY =
             "remove such rows, or set totalsRow to false in %s and filter them in the query"
                     .formatted(TextOptions.DECLARATION_FILE_NAME);
@@ -106,7 +110,9 @@ final class CsvTotals {
                 }
                 List<String> values = listValues(row);
                 String label = findLabel(values);
-                if (label != null && isCandidate(values, row.offset() >= lastRows.getFirst().offset())) {
+                if (label != null
+                        && isCandidate(
+                                values, row.offset() >= lastRows.getFirst().offset())) {
                     if (hasSum(values)) {
                         if (!mayMatchByChance(row, values, lastRows)) {
                             throw createError(row, AMBIGUOUS_ROW);
@@ -134,8 +140,11 @@ final class CsvTotals {
         boolean precedesData = lastRows.stream()
                 .filter(other -> other.offset() > row.offset())
                 .map(this::listValues)
-                .anyMatch(other -> (isZero || findLabel(other) == null) && sumsByNotation.getFirst().hasNumber(other));
-        if (options.totalsRow() != null || !precedesData || listSums().anyMatch(sums -> sums.hasSumOfSeveralValues(values))) {
+                .anyMatch(other -> (isZero || findLabel(other) == null)
+                        && sumsByNotation.getFirst().hasNumber(other));
+        if (options.totalsRow() != null
+                || !precedesData
+                || listSums().anyMatch(sums -> sums.hasSumOfSeveralValues(values))) {
             return false;
         }
         if (isZero) {
@@ -155,14 +164,19 @@ final class CsvTotals {
      */
     private boolean isCandidate(List<String> values, boolean isNearEnd) {
         String label = findLabel(values);
-        return label != null && (!dataLabels.contains(label) || (isNearEnd && hasTotalLabel(values) && !isCategory(label, values)));
+        return label != null
+                && (!dataLabels.contains(label) || (isNearEnd && hasTotalLabel(values) && !isCategory(label, values)));
     }
 
     /** A repeated {@code All}, or {@code Total} beside other text, is a value of its column. Comparing it would read the whole file again. */
     private boolean isCategory(String label, List<String> values) {
         return hasRepeatedLabel
                 && (label.equals("all")
-                        || values.stream().filter(text -> text.chars().anyMatch(Character::isLetter) && NumberText.parse(text) == null).count() > 1);
+                        || values.stream()
+                                        .filter(text -> text.chars().anyMatch(Character::isLetter)
+                                                && NumberText.parse(text) == null)
+                                        .count()
+                                > 1);
     }
 
     private boolean hasSum(List<String> values) {
@@ -177,6 +191,9 @@ final class CsvTotals {
     private static @Nullable String findLabel(List<String> values) {
         String label = null;
         for (String value : values) {
+            if (LETTERS.matchesNoneOf(value)) {
+                continue;
+            }
             if (SUBTOTAL_WORD.matcher(value).find()) {
                 return "subtotal";
             }

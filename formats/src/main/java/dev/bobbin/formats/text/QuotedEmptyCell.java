@@ -34,7 +34,8 @@ enum QuotedEmptyCell {
                 .anyMatch(text -> text.isEmpty() || options.nullValues().contains(text));
         boolean hasUnquotedText = firstRows.stream()
                 .flatMap(row -> listUnquotedCells(row, columnCount))
-                .anyMatch(text -> TextValues.classifyText(text) == TypeInference.Kind.TEXT && !NON_FINITE_NUMBER.matcher(text).matches());
+                .anyMatch(text -> TextValues.classifyText(text) == TypeInference.Kind.TEXT
+                        && !NON_FINITE_NUMBER.matcher(text).matches());
         return hasUnquotedNull || (columnCount > 1 && hasUnquotedText) ? EMPTY_STRING : AMBIGUOUS;
     }
 

@@ -57,14 +57,17 @@ final class ImportedMetrics {
             Optional.ofNullable(mismatchesByManifest.getIfPresent(new Key(manifest.path(), schemaHash)))
                     .ifPresentOrElse(mismatchedIds::addAll, () -> uncached.add(manifest));
         }
-        for (List<ManifestFile> batch : Iterables.partition(writtenSchemas.selectManifestsWithImports(uncached), MANIFESTS_PER_BATCH)) {
+        for (List<ManifestFile> batch :
+                Iterables.partition(writtenSchemas.selectManifestsWithImports(uncached), MANIFESTS_PER_BATCH)) {
             ParallelLoader.loadAll(batch, manifest -> {
-            try (ManifestReader<DataFile> entries = ManifestFiles.read(manifest, files, specs)) {
-                return verifyFiles(new MetricsVerifier(snapshot), entries, new Key(manifest.path(), schemaHash));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            }).forEach(mismatchedIds::addAll);
+                        try (ManifestReader<DataFile> entries = ManifestFiles.read(manifest, files, specs)) {
+                            return verifyFiles(
+                                    new MetricsVerifier(snapshot), entries, new Key(manifest.path(), schemaHash));
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    })
+                    .forEach(mismatchedIds::addAll);
         }
         return mismatchedIds;
     }

@@ -86,13 +86,18 @@ public final class ManifestScanner {
     private final Map<String, Set<Integer>> mismatchedIdsByManifest = new ConcurrentHashMap<>();
 
     ManifestScanner(
-            SnapshotDescriptor descriptor, FileIO files, WrittenSchemas writtenSchemas, ImportedMetrics importedMetrics, MetadataLog metadataLog) {
+            SnapshotDescriptor descriptor,
+            FileIO files,
+            WrittenSchemas writtenSchemas,
+            ImportedMetrics importedMetrics,
+            MetadataLog metadataLog) {
         this.writtenSchemas = writtenSchemas;
         this.descriptor = descriptor;
         this.files = files;
         snapshot = descriptor.snapshotJson() == null ? null : SnapshotParser.fromJson(descriptor.snapshotJson());
         this.importedMetrics = importedMetrics;
-        specsById = Suppliers.memoize(() -> createTable(requireNonNull(snapshot), Set.of()).specs());
+        specsById = Suppliers.memoize(
+                () -> createTable(requireNonNull(snapshot), Set.of()).specs());
         manifestsByLocation = Suppliers.memoize(() -> requireNonNull(snapshot).dataManifests(files).stream()
                 .collect(Collectors.toMap(ManifestFile::path, manifest -> manifest, (first, _) -> first)));
         importSchemas =
@@ -181,8 +186,12 @@ public final class ManifestScanner {
     }
 
     private Set<Integer> findMismatchedIds(DataFile file) {
-        return mismatchedIdsByManifest.computeIfAbsent(file.manifestLocation(), location -> importedMetrics.findMismatchedIds(
-                descriptor, List.of(requireNonNull(manifestsByLocation.get().get(location))), specsById.get()));
+        return mismatchedIdsByManifest.computeIfAbsent(
+                file.manifestLocation(),
+                location -> importedMetrics.findMismatchedIds(
+                        descriptor,
+                        List.of(requireNonNull(manifestsByLocation.get().get(location))),
+                        specsById.get()));
     }
 
     /** Verifies the metrics that a scan would compare with {@code filter}, or with those of equality deletes. */
@@ -196,7 +205,8 @@ public final class ManifestScanner {
         List<ManifestFile> manifests = scanned.dataManifests(files).stream()
                 .filter(manifest -> evaluators
                         .computeIfAbsent(
-                                manifest.partitionSpecId(), id -> ManifestEvaluator.forRowFilter(filter, specs.get(id), true))
+                                manifest.partitionSpecId(),
+                                id -> ManifestEvaluator.forRowFilter(filter, specs.get(id), true))
                         .eval(manifest))
                 .toList();
         return importedMetrics.findMismatchedIds(descriptor, manifests, specs);
@@ -204,7 +214,8 @@ public final class ManifestScanner {
 
     private boolean mayHaveEqualityDeletes(Snapshot scanned) {
         return !scanned.deleteManifests(files).isEmpty()
-                && (scanned.summary() == null || !"0".equals(scanned.summary().get(SnapshotSummary.TOTAL_EQ_DELETES_PROP)));
+                && (scanned.summary() == null
+                        || !"0".equals(scanned.summary().get(SnapshotSummary.TOTAL_EQ_DELETES_PROP)));
     }
 
     private Map<String, Long> readGroupSequenceNumbers() {

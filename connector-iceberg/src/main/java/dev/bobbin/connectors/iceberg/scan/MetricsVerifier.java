@@ -36,7 +36,8 @@ final class MetricsVerifier {
         fields = snapshot.getSchema().columns().stream()
                 .filter(field -> field.type().isPrimitiveType())
                 .toList();
-        mapping = NameMappingParser.fromJson(requireNonNull(snapshot.nameMappingJson())).asMappedFields();
+        mapping = NameMappingParser.fromJson(requireNonNull(snapshot.nameMappingJson()))
+                .asMappedFields();
         mayHideReusedNames = snapshot.hasRemovedSchemas();
     }
 
@@ -79,7 +80,8 @@ final class MetricsVerifier {
     }
 
     private boolean matchesNullCount(long nullCount, ColumnBinding binding, ParquetFooter footer) {
-        var counts = footer.rowGroups().stream().mapToLong(binding::getNullCount).summaryStatistics();
+        var counts =
+                footer.rowGroups().stream().mapToLong(binding::getNullCount).summaryStatistics();
         return counts.getMin() < 0 ? !mayHideReusedNames : counts.getSum() == nullCount;
     }
 
@@ -90,7 +92,8 @@ final class MetricsVerifier {
                 .filter(range -> range.mayHaveValue())
                 .allMatch(range -> range.hasBounds()
                         ? (Value.isNull(lowerBound) || ValueOrder.compare(type, lowerBound, range.minimum()) <= 0)
-                                && (Value.isNull(upperBound) || ValueOrder.compare(type, upperBound, range.maximum()) >= 0)
+                                && (Value.isNull(upperBound)
+                                        || ValueOrder.compare(type, upperBound, range.maximum()) >= 0)
                         : !mayHideReusedNames);
     }
 

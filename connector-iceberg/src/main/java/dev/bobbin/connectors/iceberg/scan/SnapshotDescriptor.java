@@ -110,7 +110,8 @@ public record SnapshotDescriptor(
 
     /** Returns whether {@link ManifestScanner#hasReliableMetrics} can be false. */
     public boolean mayHaveUnreliableMetrics() {
-        return nameMappingJson != null || !nameHistory.movedNames().isEmpty()
+        return nameMappingJson != null
+                || !nameHistory.movedNames().isEmpty()
                 || !reusedNames.staleFieldIds().isEmpty();
     }
 

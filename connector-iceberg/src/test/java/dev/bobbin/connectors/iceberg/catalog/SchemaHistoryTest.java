@@ -14,7 +14,6 @@ import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
-import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.TableVersion;
 import dev.bobbin.spi.write.SaveMode;
@@ -363,7 +362,10 @@ class SchemaHistoryTest extends SharedTableFixture {
         assertThat(Scans.readRows(catalog, getTable(), "title", "name"))
                 .containsExactly(List.of(Value.NULL, Value.of("a")));
         // The manifest still counts no NULL in the field title.
-        assertThat(countSplits(getTable(), TestPredicates.call(Operators.IS_NULL, new Expression.ColumnReference(1, VarcharType.VARCHAR)))).isOne();
+        assertThat(countSplits(
+                        getTable(),
+                        TestPredicates.call(Operators.IS_NULL, new Expression.ColumnReference(1, VarcharType.VARCHAR))))
+                .isOne();
     }
 
     @ParameterizedTest

@@ -178,18 +178,27 @@ class TypeChangeTest extends SharedTableFixture {
                 .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(table.schema())))
                 .commit();
         DataFile regularFile = describeImport(sqlType, value, createMetrics(value));
-        DataFile otherFile = describeImport(storedSqlType, value, createMetrics(Types.fromPrimitiveString(boundType), bound));
+        DataFile otherFile =
+                describeImport(storedSqlType, value, createMetrics(Types.fromPrimitiveString(boundType), bound));
         table.newAppend().appendFile(regularFile).appendFile(otherFile).commit();
         Value stored = Scans.readRows(catalog, getTable(), "c").getFirst().getFirst();
         var columnType = IcebergTypes.toType(table.schema().findType(2));
 
-        assertThat(countSplits(getTable(), TestPredicates.compare(Operators.EQUAL, 1, columnType, stored))).isEqualTo(2);
+        assertThat(countSplits(getTable(), TestPredicates.compare(Operators.EQUAL, 1, columnType, stored)))
+                .isEqualTo(2);
         for (String operator : List.of(Operators.LESS_THAN, Operators.GREATER_THAN)) {
-            assertThat(getLakehouse().catalog().beginDeleteFiles(getLakehouse().createKey(), getTable(), TestPredicates.compare(operator, 1, columnType, stored))).isEmpty();
+            assertThat(getLakehouse()
+                            .catalog()
+                            .beginDeleteFiles(
+                                    getLakehouse().createKey(),
+                                    getTable(),
+                                    TestPredicates.compare(operator, 1, columnType, stored)))
+                    .isEmpty();
         }
 
         table.newDelete().deleteFile(otherFile).commit();
-        assertThat(countSplits(getTable(), TestPredicates.compare(Operators.LESS_THAN, 1, columnType, stored))).isZero();
+        assertThat(countSplits(getTable(), TestPredicates.compare(Operators.LESS_THAN, 1, columnType, stored)))
+                .isZero();
     }
 
     private DataFile describeImport(String sqlType, String value, Metrics metrics) throws IOException {
