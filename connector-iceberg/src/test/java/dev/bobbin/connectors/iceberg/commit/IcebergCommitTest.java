@@ -13,6 +13,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.schema.IcebergProperties;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.Column;
@@ -278,10 +279,14 @@ class IcebergCommitTest extends CatalogFixture {
         second.execute(rename);
         assertThat(catalog.listTables("s")).containsExactly("u");
         assertThat(catalog.listViews("s")).containsExactly("v");
-        assertThat(catalog.findTableDefinition(Scans.SESSION, "s", "u").orElseThrow())
+        TableDefinition described =
+                catalog.findTableDefinition(Scans.SESSION, "s", "u").orElseThrow();
+        assertThat(described)
                 .usingRecursiveComparison()
-                .ignoringFields("location", "formatVersion")
+                .ignoringFields("properties")
                 .isEqualTo(DEFINITION);
+        assertThat(IcebergProperties.of(described).listPartitionFields()).containsExactly("region", "day(at)");
+        assertThat(IcebergProperties.of(described).listSortFields()).isEmpty();
         first.execute(first.prepareDrop("u"));
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
         assertThat(Lakehouse.listFiles(warehouse, ".avro")).isEmpty();
