@@ -21,6 +21,10 @@ can be certain, and each further factor of ten costs three more tasks at twice t
 so a step of under 200 tasks, or of only a few waves, reads more than a tenth of its input first. A step that barely exceeds the spool is proven
 only near its end, and can still fill the spool. A new leader draws a new sample.
 
+In single runs of real processes on four cores, a window over TPC-H `lineitem` at `sf10` needed 2.0 GB of a 1.3 GB spool, with
+`max_task_input_size=16MB`. It failed after 43 of 458 tasks and 8.5 s, against 297 tasks and 65 s before. With a filter that keeps the first
+35% of the table, it finished on both builds.
+
 ## Waiting
 
 `GrowthLimiter` orders the running queries by their remaining output. We rejected the order of admission without a run: a small late query
