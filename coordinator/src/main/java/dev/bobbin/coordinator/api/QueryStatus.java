@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.api;
 
+import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
@@ -29,4 +30,9 @@ public record QueryStatus(
         @Nullable Failure failure,
         boolean resultUnread,
         long millisSinceStart,
-        StatementEffect effect) {}
+        StatementEffect effect) {
+    /** Returns whether the query has failed in a way that excludes any effect. */
+    public boolean hasFailedWithoutEffect() {
+        return failure != null && !failure.hasCode(CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN);
+    }
+}

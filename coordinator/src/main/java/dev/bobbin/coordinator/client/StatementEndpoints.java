@@ -198,10 +198,10 @@ final class StatementEndpoints {
         closeReader(call, false);
         openResults.remove(queryId);
         // A client that has had a page knows the outcome, and only closes the result.
-        return status.failure() == null && status.effect() == StatementEffect.CHANGE && getToken(call) <= 0
+        return !status.hasFailedWithoutEffect() && status.effect() == StatementEffect.CHANGE && getToken(call) <= 0
                 ? HttpReply.ofText(
                         HttpStatus.CONFLICT_409,
-                        "Query " + queryId + " is not canceled, because its change is committing or committed")
+                        "Query " + queryId + " is not canceled, because the commit of its change has begun")
                 : HttpReply.ofStatus(HttpStatus.NO_CONTENT_204);
     }
 

@@ -128,7 +128,7 @@ final class StatusEndpoints {
         QueryId queryId = ServiceCalls.getAuthorizedStatus(service, call).queryId();
         QueryStatus status = ServiceCalls.await(service.cancel(
                 queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + getUser(call))));
-        return status.failure() != null
+        return status.hasFailedWithoutEffect()
                 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
                 : HttpReply.ofText(
                                 HttpStatus.CONFLICT_409,

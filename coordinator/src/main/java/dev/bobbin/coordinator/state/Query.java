@@ -309,6 +309,11 @@ public final class Query {
                         || (result.updateType() != null && result.sessionUpdate() == null));
     }
 
+    public boolean hasUnknownOutcome() {
+        Failure failure = outcome == null ? null : outcome.failure();
+        return failure != null && failure.hasCode(CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN);
+    }
+
     public boolean needsCleanUp() {
         return isInPhase(Change.Phase.ENDED);
     }

@@ -2,6 +2,8 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.Change;
@@ -115,6 +117,20 @@ class TableCommitTest {
 
         assertThat(client.failure.name()).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
         assertThat(cluster.catalog.countFiles(client.queryId)).isEqualTo(TASK_COUNT);
+    }
+
+    @Test
+    void killOfAWriteWithAnUnknownOutcomeIsRefused() {
+        SimulatedClient client = submitUntil(Phase.COMMITTING);
+        cluster.catalog.outageEndMillis = cluster.events.getMillis() + 700_000;
+        cluster.runUntilDone(client);
+
+        var kill = cluster.getLeaderRequests()
+                .cancel(client.queryId, Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Query was killed"));
+        cluster.events.runUntil("the kill", 1000, kill::isDone);
+
+        assertThat(kill).isCompletedExceptionally();
+        assertThat(kill.exceptionNow()).hasMessageContaining("may or may not be committed");
     }
 
     @Test

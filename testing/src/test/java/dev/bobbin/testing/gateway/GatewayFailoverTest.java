@@ -5,6 +5,9 @@ import static dev.bobbin.testing.gateway.RawClient.getId;
 import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.coordinator.CoordinatorErrorCode;
+import dev.bobbin.core.error.Failure;
+import java.util.Optional;
 import dev.bobbin.core.thread.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -247,5 +250,16 @@ class GatewayFailoverTest {
             assertThat(client.getStatus("DELETE", getNextPath(attachment))).isEqualTo(expectedStatus);
             assertThat(client.getStatus("DELETE", getNextPath(response))).isEqualTo(expectedStatus);
         });
+    }
+
+    @Test
+    void aCancellationOfAWriteWithAnUnknownOutcomeIsRefused() {
+        start(Map.of());
+        JsonNode write = client.poll(client.post("INSERT"));
+        Await.until(() -> deployment.getQuery(write).started);
+        deployment.getQuery(write).finish(Optional.of(Failure.of(CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN, "No response")));
+
+        assertThat(client.getStatus("DELETE", getNextPath(write))).isEqualTo(409);
+        assertThat(client.getStatus("POST", "/api/v1/queries/%s/cancel".formatted(getId(write)))).isEqualTo(409);
     }
 }

@@ -131,6 +131,11 @@ public final class EndedQueries {
                                 .formatted(
                                         queryId,
                                         committed.get().hasEnded() ? "; a drain no longer waits for its client" : "")));
+            } else if (context.getState().findQuery(queryId).filter(Query::hasUnknownOutcome).isPresent()) {
+                onRefused.accept(Failure.of(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "Query %s cannot be killed, because it has ended, and its change may or may not be committed"
+                                .formatted(queryId)));
             } else {
                 spool.getLogWitnesses().runWhenSaved(queryId, onKilled);
             }

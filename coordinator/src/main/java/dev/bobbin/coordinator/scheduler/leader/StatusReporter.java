@@ -120,7 +120,7 @@ final class StatusReporter {
     }
 
     private static StatementEffect getEffect(Query query) {
-        if (query.getChange() != null || query.hasCommittedChange()) {
+        if (query.getChange() != null || query.hasCommittedChange() || query.hasUnknownOutcome()) {
             return StatementEffect.CHANGE;
         }
         return query.hasEnded() || query.getAdmission() != null ? StatementEffect.NONE : StatementEffect.UNKNOWN;
