@@ -192,8 +192,15 @@ final class StatusEndpoints {
     }
 
     HttpReply addTombstones(HttpCall call) throws InterruptedException {
-        List<String> keys = List.of(Json.MAPPER.readValue(call.readBody(), String[].class));
-        return HttpReply.ofJson(ServiceCalls.await(service.addTombstones(keys)));
+        return HttpReply.ofJson(ServiceCalls.await(service.addTombstones(readKeys(call))));
+    }
+
+    HttpReply lookUpStart(HttpCall call) throws InterruptedException {
+        return HttpReply.ofJson(ServiceCalls.await(service.hasStartedQuery(readKeys(call))));
+    }
+
+    private static List<String> readKeys(HttpCall call) throws InterruptedException {
+        return List.of(Json.MAPPER.readValue(call.readBody(), String[].class));
     }
 
     private QuerySummary summarizeQuery(QueryStatus status) {

@@ -170,6 +170,11 @@ final class SchedulerQueryService implements QueryService {
         return callLeader(requests -> requests.addTombstones(keys));
     }
 
+    @Override
+    public CompletableFuture<Boolean> hasStartedQuery(List<String> cancellationKeys) {
+        return callLeader(requests -> CompletableFuture.completedFuture(requests.hasStartedQuery(cancellationKeys)));
+    }
+
     private CompletableFuture<Optional<byte[]>> readSpooledPage(
             PageKey key, PageLocation.InSpool location, LongPredicate admission) {
         // The size of a page is known only when its block has arrived, outside the heap.

@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.api;
 
+import dev.bobbin.gateway.queue.QueuedQueryHandle;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
@@ -83,27 +84,49 @@ public final class QueryCanceler {
                 new QueueCancellation(queryId, slug, principal.admin() ? null : principal.user());
         Deadline lastAttemptDeadline = Deadline.after(deadline.getRemaining().minus(QueueStore.REQUEST_TIMEOUT));
         while (true) {
+            Optional<HttpReply> reply;
+            String reason = "A cluster that may have started the query has no leader";
             try {
-                Optional<QueryId> clusterQueryId =
-                        queue.failIfWaiting(queue.getAuthorizedQuery(queryId, slug, principal), failure);
-                if (clusterQueryId.isPresent()) {
-                    return stopInCluster(clusterQueryId.get(), request, deadline);
-                }
-                // The tombstones outlast a later restore of the store, and find a query that has run before an earlier
-                // one.
-                return stopRegistrations(tombstones.logCancellation(cancellation), request, deadline);
+                reply = stopWithStore(queue.getAuthorizedQuery(queryId, slug, principal), cancellation, failure, request, deadline);
             } catch (StoreUnavailableException _) {
                 queue.deferFailure(cancellation, failure);
+                reply = stopWithoutStore(cancellation, request, deadline);
+                reason = QueryQueue.STORE_OUTAGE_REASON;
             }
-            Optional<HttpReply> reply = stopWithoutStore(cancellation, request, deadline);
             if (reply.isPresent()) {
                 return reply.get();
             }
             if (lastAttemptDeadline.hasPassed()) {
-                return CancellationSender.createUnconfirmedReply(queryId, QueryQueue.STORE_OUTAGE_REASON);
+                return CancellationSender.createUnconfirmedReply(queryId, reason);
             }
             Thread.sleep(RETRY_DELAY);
         }
+    }
+
+    /** Returns empty if the store may have lost a start in a cluster that does not answer. */
+    private Optional<HttpReply> stopWithStore(
+            QueuedQueryHandle query, QueueCancellation cancellation, Failure failure, ClusterRequest request, Deadline deadline)
+            throws InterruptedException {
+        // A submitter that still uses its URL in the queue has started nothing.
+        boolean mayHaveLostStart = cancellation.slug() == null && queue.mayBeRestored(query);
+        Optional<QueryId> clusterQueryId = queue.failIfWaiting(query, failure);
+        if (clusterQueryId.isPresent()) {
+            boolean started = hasStarted(clusterQueryId.get());
+            HttpReply reply = stopInCluster(clusterQueryId.get(), request, deadline);
+            if (started || !mayHaveLostStart || reply.status() != HttpStatus.NO_CONTENT_204) {
+                return Optional.of(reply);
+            }
+        }
+        // The tombstones outlast a later restore of the store, and find a query that an earlier restore has lost.
+        TombstoneWriter.Result result = tombstones.logCancellation(cancellation);
+        return Optional.of(stopRegistrations(result, request, deadline))
+                .filter(reply -> result.answered() || !mayHaveLostStart || reply.status() != HttpStatus.NO_CONTENT_204);
+    }
+
+    private boolean hasStarted(QueryId queryId) {
+        return settings.findCluster(queryId.getClusterId())
+                .filter(cluster -> cluster.getLiveQueries().hasStarted(queryId))
+                .isPresent();
     }
 
     /** Returns empty unless the clusters' logs decide the outcome. */

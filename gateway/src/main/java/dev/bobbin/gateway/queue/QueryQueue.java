@@ -71,6 +71,7 @@ public final class QueryQueue implements AutoCloseable {
     private final QueueStore store;
     private final Dispatcher dispatcher;
     private final ClusterRegistry clusters;
+    private final StartLookup startLookup;
     private final int capacity;
     private final long maxBytes;
     private final Duration timeout;
@@ -95,6 +96,7 @@ public final class QueryQueue implements AutoCloseable {
         this.store = store;
         this.dispatcher = dispatcher;
         this.clusters = clusters;
+        startLookup = new StartLookup(clusters);
         capacity = configuration.get(GatewayConfig.QUEUE_CAPACITY);
         timeout = configuration.get(GatewayConfig.QUEUE_TIMEOUT);
         maxBytes = configuration.get(GatewayConfig.QUEUE_MAX_SIZE);
@@ -277,6 +279,11 @@ public final class QueryQueue implements AutoCloseable {
         return isTracked(cancellation) && !entriesExpiry.hasPassed();
     }
 
+    /** Returns whether a restore may have removed the store's record that a cluster has started {@code query}. */
+    public boolean mayBeRestored(QueuedQueryHandle query) {
+        return startLookup.mayBeRestored(query);
+    }
+
     private boolean isTracked(QueueCancellation cancellation) {
         Entry entry = entries.get(cancellation.queryId());
         return entry != null && cancellation.isAuthorized(entry.query());
@@ -342,6 +349,7 @@ public final class QueryQueue implements AutoCloseable {
             dispatchAll();
         } catch (StoreUnavailableException e) {
             storeFailed = true;
+            startLookup.recordStoreOutage();
             throw e;
         } finally {
             storeOutage = storeFailed ? requireNonNullElse(storeOutage, Stopwatch.createStarted()) : null;
@@ -369,11 +377,14 @@ public final class QueryQueue implements AutoCloseable {
         // Capacity that becomes free during this pass must not let a later query overtake an earlier one.
         Map<List<String>, String> waitReasonsByUserAndGroup = new HashMap<>();
         RuntimeException rowFailure = null;
+        boolean leadersDiscovered = startLookup.awaitLeaderDiscovery();
+        boolean blocked = false;
         for (QueryId queryId : waiting) {
             try {
-                Optional<QueuedQueryHandle> query = find(queryId);
-                if (query.isPresent()) {
-                    dispatchQuery(refreshRoute(trackQuery(query.get())), waitReasonsByUserAndGroup);
+                Optional<Entry> entry = find(queryId).map(this::trackQuery).map(this::refreshRoute);
+                blocked |= !leadersDiscovered && entry.map(Entry::query).filter(this::mayBeRestored).isPresent();
+                if (entry.isPresent() && !blocked) {
+                    dispatchQuery(entry.get(), waitReasonsByUserAndGroup);
                 }
             } catch (StoreUnavailableException e) {
                 throw e;
@@ -393,6 +404,17 @@ public final class QueryQueue implements AutoCloseable {
 
     private void dispatchQuery(Entry entry, Map<List<String>, String> waitReasons) throws InterruptedException {
         QueuedQueryHandle query = entry.query();
+        if (mayBeRestored(query)) {
+            Optional<String> ownerId = startLookup.findOwnerId(query.queryId());
+            if (ownerId.isPresent()) {
+                // The cluster answers with its existing registration, which restores the lost outcome.
+                if (dispatcher.dispatchToOwner(ownerId.get(), () -> claimStatement(query.queryId()))
+                        instanceof DispatchResult.Answered answered) {
+                    resolveQuery(query, answered.reply());
+                }
+                return;
+            }
+        }
         if (query.getAge().compareTo(timeout) > 0) {
             failQuery(
                     query,

@@ -1,5 +1,7 @@
 package dev.bobbin.gateway.queue;
 
+import java.util.stream.Stream;
+import dev.bobbin.gateway.util.ConcurrentCalls;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.util.concurrent.Futures;
 import dev.bobbin.core.config.Configuration;
@@ -34,8 +36,9 @@ public final class TombstoneWriter implements AutoCloseable {
     /**
      * @param clusterQueryIds the IDs under which clusters have registered the statement
      * @param complete whether every cluster has logged the tombstone
+     * @param answered whether every cluster has answered, which includes those of earlier releases
      */
-    public record Result(List<QueryId> clusterQueryIds, boolean complete) {}
+    public record Result(List<QueryId> clusterQueryIds, boolean complete, boolean answered) {}
 
     private record Tombstone(String clusterId, String key) {}
 
@@ -56,19 +59,16 @@ public final class TombstoneWriter implements AutoCloseable {
     /** A cluster that does not answer now gets the tombstone later, unless this gateway stops first. */
     public Result logCancellation(QueueCancellation cancellation) throws InterruptedException {
         String key = cancellation.formatKey();
-        List<Callable<Optional<List<QueryId>>>> calls = new ArrayList<>();
-        clusters.getAll().forEach(cluster -> calls.add(() -> logTombstone(cluster, key)));
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Optional<List<QueryId>>> replies = executor.invokeAll(calls).stream()
-                    .map(Futures::getUnchecked)
-                    .toList();
-            return new Result(
-                    replies.stream()
-                            .flatMap(Optional::stream)
-                            .flatMap(List::stream)
-                            .toList(),
-                    replies.stream().allMatch(Optional::isPresent));
-        }
+        List<Optional<HttpReply>> replies = ConcurrentCalls.callForEach(clusters.getAll(), cluster -> logTombstone(cluster, key));
+        // A cluster of an earlier release answers without its queries.
+        List<HttpReply> listings = replies.stream()
+                .flatMap(Optional::stream)
+                .filter(reply -> reply.status() == HttpStatus.OK_200)
+                .toList();
+        return new Result(
+                listings.stream().flatMap(reply -> Stream.of(reply.parseJson(QueryId[].class))).toList(),
+                listings.size() == replies.size(),
+                replies.stream().allMatch(Optional::isPresent));
     }
 
     private void retryUnlogged() throws InterruptedException {
@@ -80,8 +80,8 @@ public final class TombstoneWriter implements AutoCloseable {
         }
     }
 
-    /** Returns the cluster's queries that have {@code key}, or empty if it has no leader or is of a release that does not tell. */
-    private Optional<List<QueryId>> logTombstone(Cluster cluster, String key) throws InterruptedException {
+    /** Returns the leader's reply, or empty if there is none. */
+    private Optional<HttpReply> logTombstone(Cluster cluster, String key) throws InterruptedException {
         OutgoingRequest request = new OutgoingRequest(
                 "POST", CoordinatorPaths.TOMBSTONES, HttpFields.EMPTY, Json.MAPPER.writeValueAsString(List.of(key)));
         Optional<HttpReply> reply = cluster.getLeader()
@@ -93,8 +93,7 @@ public final class TombstoneWriter implements AutoCloseable {
         } else if (!unlogged.contains(tombstone)) {
             unlogged.add(tombstone);
         }
-        return reply.filter(value -> value.status() == HttpStatus.OK_200)
-                .map(value -> List.of(value.parseJson(QueryId[].class)));
+        return reply;
     }
 
     @Override

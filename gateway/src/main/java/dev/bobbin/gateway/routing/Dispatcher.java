@@ -146,7 +146,8 @@ public final class Dispatcher {
         }
     }
 
-    private DispatchResult dispatchToOwner(String clusterId, Supplier<Optional<ClientStatement>> claim)
+    /** Like {@link #dispatch}, but to the cluster {@code clusterId}, regardless of limits and drains. */
+    public DispatchResult dispatchToOwner(String clusterId, Supplier<Optional<ClientStatement>> claim)
             throws InterruptedException {
         ClientStatement statement = claim.get().orElse(null);
         if (statement == null) {

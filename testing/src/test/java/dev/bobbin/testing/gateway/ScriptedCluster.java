@@ -309,6 +309,11 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<Boolean> hasStartedQuery(List<String> cancellationKeys) {
+            return callLeader(() -> completedFuture(findByCancellationKeys(cancellationKeys).stream().anyMatch(query -> query.started)));
+        }
+
+        @Override
         public CompletableFuture<Void> setDraining(String nodeId, boolean draining) {
             return callLeader(() -> failedFuture(
                     new BobbinException(StandardErrorCode.NOT_FOUND, "Node " + nodeId + " does not exist")));

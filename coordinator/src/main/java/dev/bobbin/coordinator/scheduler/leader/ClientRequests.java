@@ -286,6 +286,10 @@ public final class ClientRequests {
                         findByCancellationKeys(keys).stream().map(Query::getId).toList());
     }
 
+    public boolean hasStartedQuery(List<String> cancellationKeys) {
+        return findByCancellationKeys(cancellationKeys).stream().anyMatch(Query::hasStarted);
+    }
+
     private List<Query> findByCancellationKeys(List<String> keys) {
         return keys.isEmpty()
                 ? List.of()

@@ -1,0 +1,92 @@
+package dev.bobbin.gateway.queue;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.cluster.Cluster;
+import dev.bobbin.gateway.cluster.ClusterRegistry;
+import dev.bobbin.gateway.util.Deadline;
+import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.Json;
+import dev.bobbin.http.OutgoingRequest;
+import dev.bobbin.http.protocol.CoordinatorPaths;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpStatus;
+
+/** Finds the cluster that has started a statement which a restored store shows as waiting. */
+final class StartLookup {
+    private static final Duration ANSWER_RETENTION = Duration.ofMinutes(1);
+
+    /** A leader that answers probes but no lookups would otherwise delay each waiting statement by a request's timeout. */
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+
+    private record Lookup(String clusterId, QueryId queryId) {}
+
+    private final ClusterRegistry clusters;
+
+    /** An answer stays valid, because any later start follows an outcome in the store. */
+    private final Cache<Lookup, Boolean> answers = Caffeine.newBuilder().expireAfterAccess(ANSWER_RETENTION).build();
+
+    private final Cache<String, Boolean> unresponsiveClusterIds = Caffeine.newBuilder().expireAfterWrite(RETRY_DELAY).build();
+
+    private volatile long lastStoreOutageEpochMillis = System.currentTimeMillis();
+
+    StartLookup(ClusterRegistry clusters) {
+        this.clusters = clusters;
+    }
+
+    void recordStoreOutage() {
+        lastStoreOutageEpochMillis = System.currentTimeMillis();
+        answers.invalidateAll();
+    }
+
+    /** Returns whether {@code query} is older than this gateway or than the store's latest outage, either of which can hide a restore. */
+    boolean mayBeRestored(QueuedQueryHandle query) {
+        return query.summary().createdEpochMillis() <= lastStoreOutageEpochMillis;
+    }
+
+    /** Returns false while a gateway that has just started is still looking for a cluster's leader. */
+    boolean awaitLeaderDiscovery() throws InterruptedException {
+        for (Cluster cluster : clusters.getAll()) {
+            if (cluster.getLeader().findReport().isEmpty() && !cluster.awaitQueryCount()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Skips a cluster without a leader, since a second registration of a started statement is never polled. */
+    Optional<String> findOwnerId(QueryId queryId) throws InterruptedException {
+        for (Cluster cluster : clusters.getAll()) {
+            if (hasStarted(cluster, queryId)) {
+                return Optional.of(cluster.getId());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean hasStarted(Cluster cluster, QueryId queryId) throws InterruptedException {
+        Lookup lookup = new Lookup(cluster.getId(), queryId);
+        Boolean answer = answers.getIfPresent(lookup);
+        if (answer != null) {
+            return answer;
+        }
+        if (cluster.getLeader().findReport().isEmpty() || unresponsiveClusterIds.getIfPresent(cluster.getId()) != null) {
+            return false;
+        }
+        String body = Json.MAPPER.writeValueAsString(List.of(new QueueCancellation(queryId, null, null).formatKey()));
+        Optional<HttpReply> reply = cluster.getLeader()
+                .sendOnce(new OutgoingRequest("POST", CoordinatorPaths.START_LOOKUP, HttpFields.EMPTY, body), Deadline.after(Duration.ZERO));
+        if (reply.isEmpty()) {
+            unresponsiveClusterIds.put(cluster.getId(), true);
+            return false;
+        }
+        // A cluster of an earlier release answers with status 404.
+        boolean started = reply.get().status() == HttpStatus.OK_200 && reply.get().parseJson(Boolean.class);
+        answers.put(lookup, started);
+        return started;
+    }
+}
