@@ -1,5 +1,11 @@
 package dev.bobbin.gateway.api;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
@@ -53,6 +59,8 @@ public final class CancellationSender implements AutoCloseable {
     /** From this number of cancellations on, only those of live queries are added. Only a leader can validate the others. */
     private static final int MAX_UNVALIDATED_COUNT = 10_000;
 
+    private static final int MAX_DELIVERIES_PER_CLUSTER = 64;
+
     /**
      * @param path the path of a page, or that of the leader's endpoint that cancels or kills a query by its ID
      * @param requiredOwner empty for an administrator
@@ -76,6 +84,9 @@ public final class CancellationSender implements AutoCloseable {
     private final PeriodicTask deliveryTask;
     private final SetMultimap<QueryId, Cancellation> undelivered =
             Multimaps.synchronizedSetMultimap(HashMultimap.create());
+
+    private final Set<Cancellation> inFlight = ConcurrentHashMap.newKeySet();
+    private final LoadingCache<String, Semaphore> deliveryPermits = Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(MAX_DELIVERIES_PER_CLUSTER));
 
     /** The delivered cancellations that the store may still have. */
     private final Set<Cancellation> delivered = Collections.newSetFromMap(Caffeine.newBuilder()
@@ -103,22 +114,31 @@ public final class CancellationSender implements AutoCloseable {
         if (request.pathAndQuery().length() > MAX_PATH_LENGTH) {
             return HttpReply.ofText(HttpStatus.NOT_FOUND_404, "Query " + queryId + " has no such page");
         }
+        // This gateway may die while it waits for a slow leader.
+        Future<Void> delayedRecord = CompletableFuture.runAsync(
+                () -> recordUndelivered(cluster, queryId, request),
+                CompletableFuture.delayedExecutor(INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
         Optional<HttpReply> reply = cluster.getLeader()
                 .sendOnce(request, Deadline.after(REQUEST_TIMEOUT))
                 .filter(CancellationSender::isDecision);
+        delayedRecord.cancel(false);
         if (reply.isPresent()) {
             return reply.get();
         }
+        recordUndelivered(cluster, queryId, request);
+        return cluster.getLeader()
+                .send(request, deadline)
+                .filter(CancellationSender::isDecision)
+                .orElseGet(() -> createUnconfirmedReply(queryId, "Cluster " + cluster.getId() + " has no leader"));
+    }
+
+    private void recordUndelivered(Cluster cluster, QueryId queryId, OutgoingRequest request) {
         if (undelivered.size() < MAX_UNVALIDATED_COUNT
                 || cluster.getLiveQueries().contains(queryId)) {
             String requiredOwner = Strings.nullToEmpty(request.headers().get(ProtocolHeaders.REQUIRED_OWNER));
             undelivered.put(queryId, new Cancellation(queryId, request.pathAndQuery(), requiredOwner));
             storeTask.trigger();
         }
-        return cluster.getLeader()
-                .send(request, deadline)
-                .filter(CancellationSender::isDecision)
-                .orElseGet(() -> createUnconfirmedReply(queryId, "Cluster " + cluster.getId() + " has no leader"));
     }
 
     static HttpReply createUnconfirmedReply(QueryId queryId, String reason) {
@@ -142,12 +162,31 @@ public final class CancellationSender implements AutoCloseable {
         return true;
     }
 
-    private void deliverAll() throws InterruptedException {
+    /** A new leader begins to commit after a second, so no delivery may wait for another that is slow. */
+    private void deliverAll() {
         for (Cancellation cancellation : undelivered.values().toArray(new Cancellation[0])) {
-            if (deliverCancellation(cancellation)) {
-                undelivered.remove(cancellation.queryId(), cancellation);
-                delivered.add(cancellation);
+            if (inFlight.add(cancellation)) {
+                Thread.startVirtualThread(() -> deliverAndRecord(cancellation));
             }
+        }
+    }
+
+    private void deliverAndRecord(Cancellation cancellation) {
+        try {
+            Semaphore permits = deliveryPermits.get(cancellation.queryId().getClusterId());
+            permits.acquire();
+            try {
+                if (deliverCancellation(cancellation)) {
+                    undelivered.remove(cancellation.queryId(), cancellation);
+                    delivered.add(cancellation);
+                }
+            } finally {
+                permits.release();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        } finally {
+            inFlight.remove(cancellation);
         }
     }
 

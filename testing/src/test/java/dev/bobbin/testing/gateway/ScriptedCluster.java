@@ -244,6 +244,10 @@ final class ScriptedCluster implements AutoCloseable {
         @Override
         public CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure) {
             return callQuery(queryId, query -> {
+                query.cancelReceived = true;
+                if (query.dropsCancels) {
+                    return new CompletableFuture<>();
+                }
                 query.finish(Optional.of(failure));
                 return completedFuture(query.getStatus());
             });

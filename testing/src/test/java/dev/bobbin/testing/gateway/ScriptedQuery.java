@@ -41,6 +41,10 @@ final class ScriptedQuery {
     final CompletableFuture<Optional<Failure>> end = new CompletableFuture<>();
     volatile boolean started;
     volatile boolean heartbeatReceived;
+    volatile boolean cancelReceived;
+    /** If set, a cancel has no effect and gets no response. */
+    volatile boolean dropsCancels;
+
     volatile boolean hasReader = true;
     volatile boolean fullyRead;
     /** If set, every request for the query fails with it. */

@@ -4,6 +4,8 @@ import static dev.bobbin.testing.gateway.RawClient.getErrorName;
 import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.core.thread.Polling;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
@@ -504,6 +506,51 @@ class StoreFailureTest {
 
         Await.until(() -> client.poll(running).has("error"));
         assertThat(getErrorName(client.poll(running))).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void aCancellationIsStoredWhileASlowLeaderHasIt() {
+        RawClient client = deployment.startReadyGateway("first");
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            // The request's timeout of 5 s delays every cancellation, and an overloaded machine only some.
+            Await.until(() -> {
+                JsonNode running = startQueryThatDropsCancels(client);
+                Thread request = Thread.startVirtualThread(() -> client.getStatus("DELETE", getNextPath(running)));
+                boolean stored = Polling.waitUntil(Duration.ofSeconds(4), () -> !database
+                        .query("SELECT 1 FROM pending_cancellation WHERE query_id = ?", _ -> true, RawClient.getId(running))
+                        .isEmpty());
+                deployment.getQuery(running).dropsCancels = false;
+                Uninterruptibles.joinUninterruptibly(request);
+                return stored;
+            });
+        }
+    }
+
+    @Test
+    void aSlowCancellationDelaysNoOther() {
+        RawClient client = deployment.startReadyGateway("first");
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            Await.until(() -> {
+                List<JsonNode> responses = List.of(startQueryThatDropsCancels(client), startQueryThatDropsCancels(client));
+                List<ScriptedQuery> queries = responses.stream().map(deployment::getQuery).toList();
+                Deadline deadline = Deadline.after(Duration.ofSeconds(4));
+                for (JsonNode response : responses) {
+                    database.update("INSERT INTO pending_cancellation VALUES (?, ?, '')", RawClient.getId(response), getNextPath(response));
+                }
+                boolean received = Polling.waitUntil(deadline.getRemaining(), () -> queries.stream().allMatch(query -> query.cancelReceived));
+                queries.forEach(query -> query.dropsCancels = false);
+                return received;
+            });
+        }
+    }
+
+    private JsonNode startQueryThatDropsCancels(RawClient client) {
+        JsonNode response = client.post("wait");
+        while (!response.requiredAt("/stats/state").asString().equals("RUNNING")) {
+            response = client.poll(response);
+        }
+        deployment.getQuery(response).dropsCancels = true;
+        return response;
     }
 
     @Test
