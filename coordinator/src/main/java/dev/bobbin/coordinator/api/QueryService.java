@@ -51,6 +51,9 @@ public interface QueryService {
     /** Counts as a client request, which postpones the query's abandonment or expiry. Completes once a failover cannot undo that. */
     CompletableFuture<Void> touch(QueryId queryId);
 
+    /** Like {@link #touch}, for a request that a gateway may have answered. Such calls alone keep a query only for a limited time. */
+    CompletableFuture<Void> presumeRequest(QueryId queryId);
+
     /** Notes that a gateway reaches this coordinator, whether or not it leads. */
     void recordGatewayProbe();
 

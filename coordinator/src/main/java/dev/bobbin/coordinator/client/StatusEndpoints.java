@@ -149,7 +149,7 @@ final class StatusEndpoints {
                 .filter(status -> status.failure() == null && (status.result() == null || status.resultUnread()))
                 .filter(status -> QuerySummary.UNPOLLED_REASON.equals(status.waitReason())
                         || !SessionProperties.getValue(status.session(), SessionProperties.DETACHED))
-                .map(status -> service.touch(status.queryId()))
+                .map(status -> service.presumeRequest(status.queryId()))
                 .toList();
         for (CompletableFuture<Void> heartbeat : heartbeats) {
             ServiceCalls.await(heartbeat);

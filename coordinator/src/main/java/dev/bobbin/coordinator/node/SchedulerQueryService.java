@@ -121,6 +121,11 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
+    public CompletableFuture<Void> presumeRequest(QueryId queryId) {
+        return callLeader(requests -> requests.presumeRequest(queryId));
+    }
+
+    @Override
     public CompletableFuture<QueryStatus> openReader(QueryId queryId, long readerId) {
         return callLeader(requests -> requests.openReader(queryId, readerId));
     }

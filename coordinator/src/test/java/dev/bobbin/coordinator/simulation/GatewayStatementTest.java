@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.session.Session;
@@ -97,5 +98,27 @@ class GatewayStatementTest {
 
         assertThat(cluster.catalog.isCommitted(client.queryId)).isFalse();
         assertThat(client.failure.name()).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void gatewaysThatKeepRestartingDoNotKeepAnAbandonedQuery() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS), SESSION, 0L);
+        cluster.events.runFor(2000);
+        client.stopped = true;
+
+        presumeRequests(client, 3);
+        var _ = cluster.getLeaderRequests().touch(client.queryId);
+        presumeRequests(client, 3);
+        assertThat(cluster.getDetails(client).status().failure()).isNull();
+
+        presumeRequests(client, 2);
+        assertThat(cluster.getDetails(client).status().failure()).extracting(Failure::name).isEqualTo("ABANDONED_QUERY");
+    }
+
+    private void presumeRequests(SimulatedClient client, int requestCount) {
+        for (int index = 0; index < requestCount; index++) {
+            var _ = cluster.getLeaderRequests().presumeRequest(client.queryId);
+            cluster.events.runFor(240_000);
+        }
     }
 }

@@ -255,7 +255,7 @@ public final class StatementProxy {
                         .put("waitReason", "The user or the cluster has reached its limit of live queries");
                 return response.continueAt(getBaseUri(call) + getPathAndQuery(call));
             }
-            cluster.recordHeldRequest();
+            cluster.recordHeldRequest(call.getQueryId(), principal.createOwnerHeaders());
             return createHoldReply(
                     call,
                     cluster.getLiveQueries().hasStarted(call.getQueryId()) ? "RUNNING" : "QUEUED",
@@ -376,11 +376,12 @@ public final class StatementProxy {
 
     /** A client stops its heartbeats after three failures, so one that reaches no leader is acknowledged too. */
     private HttpReply sendHeartbeat(HttpCall call) throws InterruptedException {
-        OutgoingRequest request = createRequest(call, new PollingClient(authenticator.authenticate(call), false, ""));
+        Principal principal = authenticator.authenticate(call);
+        OutgoingRequest request = createRequest(call, new PollingClient(principal, false, ""));
         Cluster cluster = getOwner(call.getQueryId());
         Optional<HttpReply> reply = cluster.getLeader().send(request, Deadline.after(holdTime));
         if (reply.isEmpty()) {
-            cluster.recordHeldRequest();
+            cluster.recordHeldRequest(call.getQueryId(), principal.createOwnerHeaders());
         }
         return HttpReply.ofStatus(reply.map(HttpReply::status).orElse(HttpStatus.OK_200));
     }

@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.cluster;
 
+import org.eclipse.jetty.http.HttpFields;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
@@ -201,8 +202,8 @@ public final class Cluster implements AutoCloseable {
     }
 
     /** Records that the gateway has answered a poll or heartbeat that reached no leader. */
-    public void recordHeldRequest() {
-        outageReporter.recordHeldRequest();
+    public void recordHeldRequest(QueryId queryId, HttpFields ownerHeaders) {
+        outageReporter.recordHeldRequest(queryId, ownerHeaders);
     }
 
     public void recordKill(QueryId queryId) {

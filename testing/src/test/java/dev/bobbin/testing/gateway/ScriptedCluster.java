@@ -242,6 +242,11 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<Void> presumeRequest(QueryId queryId) {
+            return touch(queryId);
+        }
+
+        @Override
         public CompletableFuture<QueryStatus> cancel(QueryId queryId, Failure failure) {
             return callQuery(queryId, query -> {
                 query.cancelReceived = true;

@@ -1,5 +1,7 @@
 package dev.bobbin.coordinator.scheduler.leader;
 
+import java.util.WeakHashMap;
+import dev.bobbin.coordinator.scheduler.term.GatewayOutages;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.NotLeaderException;
 import dev.bobbin.coordinator.api.QueryDetails;
@@ -68,6 +70,10 @@ public final class ClientRequests {
     private final QueryDeadlines deadlines;
 
     private final Map<Long, CompletableFuture<?>> pendingResponses = new LinkedHashMap<>();
+
+    /** The time of each query's first presumed request since its last real one. */
+    private final Map<Query, Long> firstPresumedMillis = new WeakHashMap<>();
+
     private long requestCount;
     private long queryCount;
 
@@ -215,6 +221,22 @@ public final class ClientRequests {
         return handleClientRequest(queryId, (_, response) -> response.complete(null));
     }
 
+    public CompletableFuture<Void> presumeRequest(QueryId queryId) {
+        Query query = context.getState().findQuery(queryId).orElse(null);
+        if (query == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        // A real request follows the last known one within the timeout, and is reported by the end of an outage.
+        long timeoutMillis = query.hasEnded() ? context.getSettings().resultRetentionMillis() : context.getSettings().clientTimeoutMillis();
+        long elapsedMillis = context.getMillis() - firstPresumedMillis.computeIfAbsent(query, _ -> context.getMillis());
+        if (elapsedMillis - GatewayOutages.MAX_DELAY_MILLIS > timeoutMillis) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> response = trackResponse(new CompletableFuture<>());
+        recordRequest(query, () -> response.complete(null));
+        return response;
+    }
+
     public CompletableFuture<QueryStatus> openReader(QueryId queryId, long readerId) {
         return handleClientRequest(queryId, (query, response) -> {
             context.getLog().append(new ReaderOpened(queryId, readerId), () -> respondWithStatus(query, response));
@@ -339,9 +361,14 @@ public final class ClientRequests {
     private <T> CompletableFuture<T> handleClientRequest(
             QueryId queryId, BiConsumer<Query, CompletableFuture<T>> handler) {
         return handleRequest(queryId, (query, response) -> {
-            endedQueries.recordRequest(queryId);
-            deadlines.recordRequest(query, () -> handler.accept(query, response));
+            firstPresumedMillis.remove(query);
+            recordRequest(query, () -> handler.accept(query, response));
         });
+    }
+
+    private void recordRequest(Query query, Runnable onSaved) {
+        endedQueries.recordRequest(query.getId());
+        deadlines.recordRequest(query, onSaved);
     }
 
     /** An exception fails the response, so that no request stays unanswered. */
