@@ -3,9 +3,9 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.bobbin.core.error.Failure;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +102,8 @@ class GatewayStatementTest {
 
     @Test
     void gatewaysThatKeepRestartingDoNotKeepAnAbandonedQuery() {
-        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS), SESSION, 0L);
+        SimulatedClient client =
+                cluster.submit(QuerySpec.createChain(1, 1, SimulatedCluster.TIMEOUT_MILLIS), SESSION, 0L);
         cluster.events.runFor(2000);
         client.stopped = true;
 
@@ -112,7 +113,9 @@ class GatewayStatementTest {
         assertThat(cluster.getDetails(client).status().failure()).isNull();
 
         presumeRequests(client, 2);
-        assertThat(cluster.getDetails(client).status().failure()).extracting(Failure::name).isEqualTo("ABANDONED_QUERY");
+        assertThat(cluster.getDetails(client).status().failure())
+                .extracting(Failure::name)
+                .isEqualTo("ABANDONED_QUERY");
     }
 
     private void presumeRequests(SimulatedClient client, int requestCount) {

@@ -2,13 +2,13 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.core.error.Failure;
-import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.Change;
 import dev.bobbin.coordinator.state.Change.Phase;
 import dev.bobbin.coordinator.state.Query;
+import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.testing.ExpectedFailure;
 import java.time.Duration;

@@ -1,12 +1,7 @@
 package dev.bobbin.gateway.api;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
@@ -32,6 +27,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
@@ -86,7 +86,8 @@ public final class CancellationSender implements AutoCloseable {
             Multimaps.synchronizedSetMultimap(HashMultimap.create());
 
     private final Set<Cancellation> inFlight = ConcurrentHashMap.newKeySet();
-    private final LoadingCache<String, Semaphore> deliveryPermits = Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(MAX_DELIVERIES_PER_CLUSTER));
+    private final LoadingCache<String, Semaphore> deliveryPermits =
+            Caffeine.newBuilder().weakValues().build(_ -> new Semaphore(MAX_DELIVERIES_PER_CLUSTER));
 
     /** The delivered cancellations that the store may still have. */
     private final Set<Cancellation> delivered = Collections.newSetFromMap(Caffeine.newBuilder()

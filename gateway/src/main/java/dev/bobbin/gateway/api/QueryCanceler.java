@@ -1,6 +1,5 @@
 package dev.bobbin.gateway.api;
 
-import dev.bobbin.gateway.queue.QueuedQueryHandle;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
@@ -9,6 +8,7 @@ import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueCancellation;
 import dev.bobbin.gateway.queue.QueueStore;
+import dev.bobbin.gateway.queue.QueuedQueryHandle;
 import dev.bobbin.gateway.queue.TombstoneWriter;
 import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.security.Principal;
@@ -87,7 +87,8 @@ public final class QueryCanceler {
             Optional<HttpReply> reply;
             String reason = "A cluster that may have started the query has no leader";
             try {
-                reply = stopWithStore(queue.getAuthorizedQuery(queryId, slug, principal), cancellation, failure, request, deadline);
+                reply = stopWithStore(
+                        queue.getAuthorizedQuery(queryId, slug, principal), cancellation, failure, request, deadline);
             } catch (StoreUnavailableException _) {
                 queue.deferFailure(cancellation, failure);
                 reply = stopWithoutStore(cancellation, request, deadline);
@@ -105,7 +106,11 @@ public final class QueryCanceler {
 
     /** Returns empty if the store may have lost a start in a cluster that does not answer. */
     private Optional<HttpReply> stopWithStore(
-            QueuedQueryHandle query, QueueCancellation cancellation, Failure failure, ClusterRequest request, Deadline deadline)
+            QueuedQueryHandle query,
+            QueueCancellation cancellation,
+            Failure failure,
+            ClusterRequest request,
+            Deadline deadline)
             throws InterruptedException {
         // A submitter that still uses its URL in the queue has started nothing.
         boolean mayHaveLostStart = cancellation.slug() == null && queue.mayBeRestored(query);

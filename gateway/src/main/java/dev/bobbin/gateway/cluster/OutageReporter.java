@@ -1,15 +1,15 @@
 package dev.bobbin.gateway.cluster;
 
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.bobbin.core.id.QueryId;
-import org.eclipse.jetty.http.HttpFields;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
@@ -50,7 +50,8 @@ final class OutageReporter {
         }
         for (HeldRequest request : List.copyOf(heldRequests)) {
             heldRequests.remove(request);
-            if (!sendHeartbeat(CoordinatorPaths.QUERIES + "/" + request.queryId() + "/heartbeat", request.ownerHeaders())) {
+            if (!sendHeartbeat(
+                    CoordinatorPaths.QUERIES + "/" + request.queryId() + "/heartbeat", request.ownerHeaders())) {
                 heldRequests.add(request);
                 return;
             }

@@ -382,7 +382,8 @@ public final class QueryQueue implements AutoCloseable {
         for (QueryId queryId : waiting) {
             try {
                 Optional<Entry> entry = find(queryId).map(this::trackQuery).map(this::refreshRoute);
-                blocked |= !leadersDiscovered && entry.map(Entry::query).filter(this::mayBeRestored).isPresent();
+                blocked |= !leadersDiscovered
+                        && entry.map(Entry::query).filter(this::mayBeRestored).isPresent();
                 if (entry.isPresent() && !blocked) {
                     dispatchQuery(entry.get(), waitReasonsByUserAndGroup);
                 }

@@ -28,9 +28,11 @@ final class StartLookup {
     private final ClusterRegistry clusters;
 
     /** An answer stays valid, because any later start follows an outcome in the store. */
-    private final Cache<Lookup, Boolean> answers = Caffeine.newBuilder().expireAfterAccess(ANSWER_RETENTION).build();
+    private final Cache<Lookup, Boolean> answers =
+            Caffeine.newBuilder().expireAfterAccess(ANSWER_RETENTION).build();
 
-    private final Cache<String, Boolean> unresponsiveClusterIds = Caffeine.newBuilder().expireAfterWrite(RETRY_DELAY).build();
+    private final Cache<String, Boolean> unresponsiveClusterIds =
+            Caffeine.newBuilder().expireAfterWrite(RETRY_DELAY).build();
 
     private volatile long lastStoreOutageEpochMillis = System.currentTimeMillis();
 
@@ -74,18 +76,22 @@ final class StartLookup {
         if (answer != null) {
             return answer;
         }
-        if (cluster.getLeader().findReport().isEmpty() || unresponsiveClusterIds.getIfPresent(cluster.getId()) != null) {
+        if (cluster.getLeader().findReport().isEmpty()
+                || unresponsiveClusterIds.getIfPresent(cluster.getId()) != null) {
             return false;
         }
         String body = Json.MAPPER.writeValueAsString(List.of(new QueueCancellation(queryId, null, null).formatKey()));
         Optional<HttpReply> reply = cluster.getLeader()
-                .sendOnce(new OutgoingRequest("POST", CoordinatorPaths.START_LOOKUP, HttpFields.EMPTY, body), Deadline.after(Duration.ZERO));
+                .sendOnce(
+                        new OutgoingRequest("POST", CoordinatorPaths.START_LOOKUP, HttpFields.EMPTY, body),
+                        Deadline.after(Duration.ZERO));
         if (reply.isEmpty()) {
             unresponsiveClusterIds.put(cluster.getId(), true);
             return false;
         }
         // A cluster of an earlier release answers with status 404.
-        boolean started = reply.get().status() == HttpStatus.OK_200 && reply.get().parseJson(Boolean.class);
+        boolean started =
+                reply.get().status() == HttpStatus.OK_200 && reply.get().parseJson(Boolean.class);
         answers.put(lookup, started);
         return started;
     }

@@ -1,14 +1,12 @@
 package dev.bobbin.gateway.queue;
 
-import java.util.stream.Stream;
-import dev.bobbin.gateway.util.ConcurrentCalls;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.util.concurrent.Futures;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.config.GatewayConfig;
+import dev.bobbin.gateway.util.ConcurrentCalls;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
 import dev.bobbin.http.HttpReply;
@@ -16,14 +14,11 @@ import dev.bobbin.http.Json;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 
@@ -59,14 +54,17 @@ public final class TombstoneWriter implements AutoCloseable {
     /** A cluster that does not answer now gets the tombstone later, unless this gateway stops first. */
     public Result logCancellation(QueueCancellation cancellation) throws InterruptedException {
         String key = cancellation.formatKey();
-        List<Optional<HttpReply>> replies = ConcurrentCalls.callForEach(clusters.getAll(), cluster -> logTombstone(cluster, key));
+        List<Optional<HttpReply>> replies =
+                ConcurrentCalls.callForEach(clusters.getAll(), cluster -> logTombstone(cluster, key));
         // A cluster of an earlier release answers without its queries.
         List<HttpReply> listings = replies.stream()
                 .flatMap(Optional::stream)
                 .filter(reply -> reply.status() == HttpStatus.OK_200)
                 .toList();
         return new Result(
-                listings.stream().flatMap(reply -> Stream.of(reply.parseJson(QueryId[].class))).toList(),
+                listings.stream()
+                        .flatMap(reply -> Stream.of(reply.parseJson(QueryId[].class)))
+                        .toList(),
                 listings.size() == replies.size(),
                 replies.stream().allMatch(Optional::isPresent));
     }

@@ -20,7 +20,9 @@ public final class ConcurrentCalls {
     /** Returns the results in the order of {@code inputs}. */
     public static <T, R> List<R> callForEach(Collection<T> inputs, Call<T, R> call) throws InterruptedException {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Callable<R>> tasks = inputs.stream().<Callable<R>>map(input -> () -> call.apply(input)).toList();
+            List<Callable<R>> tasks = inputs.stream()
+                    .<Callable<R>>map(input -> () -> call.apply(input))
+                    .toList();
             return executor.invokeAll(tasks).stream().map(Futures::getUnchecked).toList();
         }
     }

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.core.error.Failure;
-import java.util.Optional;
 import dev.bobbin.core.thread.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -257,9 +257,12 @@ class GatewayFailoverTest {
         start(Map.of());
         JsonNode write = client.poll(client.post("INSERT"));
         Await.until(() -> deployment.getQuery(write).started);
-        deployment.getQuery(write).finish(Optional.of(Failure.of(CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN, "No response")));
+        deployment
+                .getQuery(write)
+                .finish(Optional.of(Failure.of(CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN, "No response")));
 
         assertThat(client.getStatus("DELETE", getNextPath(write))).isEqualTo(409);
-        assertThat(client.getStatus("POST", "/api/v1/queries/%s/cancel".formatted(getId(write)))).isEqualTo(409);
+        assertThat(client.getStatus("POST", "/api/v1/queries/%s/cancel".formatted(getId(write))))
+                .isEqualTo(409);
     }
 }

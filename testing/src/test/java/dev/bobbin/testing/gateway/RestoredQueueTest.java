@@ -44,7 +44,8 @@ class RestoredQueueTest {
         client.sendForJson("DELETE", "/api/v1/clusters/c2/drain", "");
 
         assertThat(getId(client.finish(queued))).endsWith("_c1");
-        JsonNode attached = client.finish(client.post("CALL system.runtime.attach_query('%s')".formatted(getId(queued))));
+        JsonNode attached =
+                client.finish(client.post("CALL system.runtime.attach_query('%s')".formatted(getId(queued))));
         assertThat(attached.requiredAt("/stats/state").asString()).isEqualTo("FINISHED");
         assertThat(cancelById(client)).isEqualTo(409);
         assertThat(deployment.clusters.getLast().queries).isEmpty();

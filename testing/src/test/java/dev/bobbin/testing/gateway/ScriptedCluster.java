@@ -319,7 +319,8 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Boolean> hasStartedQuery(List<String> cancellationKeys) {
-            return callLeader(() -> completedFuture(findByCancellationKeys(cancellationKeys).stream().anyMatch(query -> query.started)));
+            return callLeader(() -> completedFuture(
+                    findByCancellationKeys(cancellationKeys).stream().anyMatch(query -> query.started)));
         }
 
         @Override

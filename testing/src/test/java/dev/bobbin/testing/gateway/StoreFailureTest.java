@@ -4,9 +4,9 @@ import static dev.bobbin.testing.gateway.RawClient.getErrorName;
 import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.core.thread.Polling;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.util.Deadline;
@@ -516,9 +516,13 @@ class StoreFailureTest {
             Await.until(() -> {
                 JsonNode running = startQueryThatDropsCancels(client);
                 Thread request = Thread.startVirtualThread(() -> client.getStatus("DELETE", getNextPath(running)));
-                boolean stored = Polling.waitUntil(Duration.ofSeconds(4), () -> !database
-                        .query("SELECT 1 FROM pending_cancellation WHERE query_id = ?", _ -> true, RawClient.getId(running))
-                        .isEmpty());
+                boolean stored = Polling.waitUntil(
+                        Duration.ofSeconds(4),
+                        () -> !database.query(
+                                        "SELECT 1 FROM pending_cancellation WHERE query_id = ?",
+                                        _ -> true,
+                                        RawClient.getId(running))
+                                .isEmpty());
                 deployment.getQuery(running).dropsCancels = false;
                 Uninterruptibles.joinUninterruptibly(request);
                 return stored;
@@ -531,13 +535,19 @@ class StoreFailureTest {
         RawClient client = deployment.startReadyGateway("first");
         try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
             Await.until(() -> {
-                List<JsonNode> responses = List.of(startQueryThatDropsCancels(client), startQueryThatDropsCancels(client));
-                List<ScriptedQuery> queries = responses.stream().map(deployment::getQuery).toList();
+                List<JsonNode> responses =
+                        List.of(startQueryThatDropsCancels(client), startQueryThatDropsCancels(client));
+                List<ScriptedQuery> queries =
+                        responses.stream().map(deployment::getQuery).toList();
                 Deadline deadline = Deadline.after(Duration.ofSeconds(4));
                 for (JsonNode response : responses) {
-                    database.update("INSERT INTO pending_cancellation VALUES (?, ?, '')", RawClient.getId(response), getNextPath(response));
+                    database.update(
+                            "INSERT INTO pending_cancellation VALUES (?, ?, '')",
+                            RawClient.getId(response),
+                            getNextPath(response));
                 }
-                boolean received = Polling.waitUntil(deadline.getRemaining(), () -> queries.stream().allMatch(query -> query.cancelReceived));
+                boolean received = Polling.waitUntil(
+                        deadline.getRemaining(), () -> queries.stream().allMatch(query -> query.cancelReceived));
                 queries.forEach(query -> query.dropsCancels = false);
                 return received;
             });

@@ -105,6 +105,9 @@ record ProtocolClient(GatewayConnection connection, ClientQuery query, Recorder 
 
     /** After a cancel, a leader may report only an error, a result that was already saved, or after status 409 a commit. */
     private boolean contradictsCancel(JsonNode response, Behavior behavior, int cancelStatus) {
+        if (cancelStatus == 409 && response.at("/error/errorName").asString("").equals("USER_CANCELED")) {
+            return true;
+        }
         JsonNode statistics = response.required("stats");
         if (response.has("error") || statistics.required("elapsedTimeMillis").asLong() == 0) {
             return false;

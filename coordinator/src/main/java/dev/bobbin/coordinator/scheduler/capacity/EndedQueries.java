@@ -131,7 +131,10 @@ public final class EndedQueries {
                                 .formatted(
                                         queryId,
                                         committed.get().hasEnded() ? "; a drain no longer waits for its client" : "")));
-            } else if (context.getState().findQuery(queryId).filter(Query::hasUnknownOutcome).isPresent()) {
+            } else if (context.getState()
+                    .findQuery(queryId)
+                    .filter(Query::hasUnknownOutcome)
+                    .isPresent()) {
                 onRefused.accept(Failure.of(
                         StandardErrorCode.NOT_SUPPORTED,
                         "Query %s cannot be killed, because it has ended, and its change may or may not be committed"

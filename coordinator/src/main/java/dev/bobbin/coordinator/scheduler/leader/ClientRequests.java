@@ -1,7 +1,5 @@
 package dev.bobbin.coordinator.scheduler.leader;
 
-import java.util.WeakHashMap;
-import dev.bobbin.coordinator.scheduler.term.GatewayOutages;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.NotLeaderException;
 import dev.bobbin.coordinator.api.QueryDetails;
@@ -15,6 +13,7 @@ import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.query.StatementQuota;
 import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
 import dev.bobbin.coordinator.scheduler.step.StatementStarter;
+import dev.bobbin.coordinator.scheduler.term.GatewayOutages;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
 import dev.bobbin.coordinator.state.LogRecord;
@@ -45,6 +44,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -227,7 +227,9 @@ public final class ClientRequests {
             return CompletableFuture.completedFuture(null);
         }
         // A real request follows the last known one within the timeout, and is reported by the end of an outage.
-        long timeoutMillis = query.hasEnded() ? context.getSettings().resultRetentionMillis() : context.getSettings().clientTimeoutMillis();
+        long timeoutMillis = query.hasEnded()
+                ? context.getSettings().resultRetentionMillis()
+                : context.getSettings().clientTimeoutMillis();
         long elapsedMillis = context.getMillis() - firstPresumedMillis.computeIfAbsent(query, _ -> context.getMillis());
         if (elapsedMillis - GatewayOutages.MAX_DELAY_MILLIS > timeoutMillis) {
             return CompletableFuture.completedFuture(null);
