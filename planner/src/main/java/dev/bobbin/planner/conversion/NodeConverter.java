@@ -1,5 +1,6 @@
 package dev.bobbin.planner.conversion;
 
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
@@ -153,9 +154,9 @@ public final class NodeConverter {
     private LogicalRelation addFilter(LogicalRelation input, SymbolScope scope, Expression predicate) {
         ExpressionConverter converter = new ExpressionConverter(this, scope, input.node());
         // Each sub-query is joined to the rows that the earlier conjuncts keep, which also filter the domain of its
-        // correlation.
+        // correlation. A conjunct whose errors cannot be deferred follows the sub-queries, which may guard it.
         Expressions.splitConjuncts(predicate).stream()
-                .sorted(Comparator.comparing(Subqueries::containsSubquery)
+                .sorted(Comparator.comparing(ExpressionProperties::failsImmediately).thenComparing(Subqueries::containsSubquery)
                         .thenComparing(conjunct ->
                                 Subqueries.containsSubquery(conjunct) && CallProperties.canRejectValues(conjunct)))
                 .forEach(converter::addFilter);

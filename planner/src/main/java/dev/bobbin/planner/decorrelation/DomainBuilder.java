@@ -58,12 +58,8 @@ final class DomainBuilder {
                         subquery,
                         node -> node.getExpressions().stream()
                                 .anyMatch(expression ->
-                                        Columns.readsAny(expression, outerIds) && failsImmediately(expression)))
+                                        Columns.readsAny(expression, outerIds) && ExpressionProperties.failsImmediately(expression)))
                 && LogicalNodes.countNodes(outer) <= MAX_EXACT_NODE_COUNT;
-    }
-
-    private static boolean failsImmediately(Expression expression) {
-        return CallProperties.canRejectValues(expression) && !ExpressionProperties.isMovable(expression);
     }
 
     /** Returns the domain with one new column for each of {@code columns}. */
@@ -94,7 +90,7 @@ final class DomainBuilder {
             case AggregateNode aggregate when aggregate.keys().isEmpty() -> node;
             case SingleInputNode single when providesColumns(single.input(), ids) -> findSource(single.input(), ids);
             case ComputeNode compute
-            when compute.getExpressions().stream().anyMatch(DomainBuilder::failsImmediately) -> node;
+            when compute.getExpressions().stream().anyMatch(ExpressionProperties::failsImmediately) -> node;
             case ComputeNode compute -> {
                 List<Assignment> assignments = compute.assignments().stream()
                         .filter(assignment -> ids.get(assignment.output().index()))

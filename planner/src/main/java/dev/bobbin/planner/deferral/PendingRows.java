@@ -165,7 +165,7 @@ record PendingRows(LogicalNode node, List<Expression> conjuncts, List<ErrorColum
         }
         // One conjunct can do both at once, unless that moves it behind a function, which may be expensive, or makes it
         // a hash key.
-        if (!raising.isEmpty() && !canBeHashKey(raising.getLast())) {
+        if (immovable.isEmpty() && !raising.isEmpty() && !canBeHashKey(raising.getLast())) {
             int index = dropping.lastIndexOf(Calls.acceptFailingRows(raising.getLast()));
             if (dropping.stream().skip(index + 1L).noneMatch(CallProperties::canFail)) {
                 dropping.remove(index);
@@ -174,6 +174,6 @@ record PendingRows(LogicalNode node, List<Expression> conjuncts, List<ErrorColum
         }
         raising.replaceAll(PendingRows::createCheck);
         return new PendingRows(
-                operator.apply(Columns.concat(dropping, Columns.concat(raising, immovable))), pending, errors);
+                operator.apply(Columns.concat(dropping, Columns.concat(immovable, raising))), pending, errors);
     }
 }

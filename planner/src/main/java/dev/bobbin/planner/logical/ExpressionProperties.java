@@ -53,6 +53,11 @@ public final class ExpressionProperties {
         return CallProperties.canRejectValues(expression) && isMovable(expression);
     }
 
+    /** Returns whether {@code expression} can fail, and raises that error where it is evaluated. */
+    public static boolean failsImmediately(Expression expression) {
+        return CallProperties.canRejectValues(expression) && !isMovable(expression);
+    }
+
     /** Returns whether {@code expression} is movable and not expected to fail for many rows, each of which would cost an exception. */
     public static boolean isUnguarded(Expression expression) {
         return CallProperties.isDeterministic(expression) && !CallProperties.needsGuard(expression);
