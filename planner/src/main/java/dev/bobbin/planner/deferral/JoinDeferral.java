@@ -265,11 +265,16 @@ final class JoinDeferral {
             pairs.replaceAll(node -> new ComputeNode(node, List.of(error)));
             boolean isSpeculative = !deferred.isEmpty()
                     || pairErrors.stream().anyMatch(each -> each.speculation() == Speculation.SPECULATIVE);
-            errors.add(new ErrorColumn(
+            if (!isSpeculative && (kind == JoinKind.LEFT || kind == JoinKind.FULL)) {
+                // No later clause has to drop these pairs, whose number can be quadratic.
+                pairs.replaceAll(node -> new FilterNode(node, List.of(ErrorColumn.createCheck(error.output()))));
+            } else {
+                errors.add(new ErrorColumn(
                     error.output(),
                     getMatchDependentIds(),
                     isSpeculative ? Speculation.SPECULATIVE : Speculation.NONE));
-            outputs.add(error.output());
+                outputs.add(error.output());
+            }
         }
         pairs.addFirst(joined.node());
         return new PendingRows(
