@@ -59,6 +59,22 @@ The final code, in which the arguments of TPC-DS 99 share their failing operand,
 | `EXISTS` with a sum in its condition, below a join | 51, 35, 44 | 63, 68, 63 |
 | A second key that can fail on both sides | 237, 141, 178 | 320, 350, 437 |
 
+## Calls that cannot fail
+
+Most calls that can fail in theory are sums and narrowing casts of small values, and they paid for second joins. `InRangeCalls` evaluates
+such a call at the bounds of its columns, and defers nothing if it succeeds. The bounds of `ColumnStatistics` may come from a sample, so
+tables have a separate `getColumnRange`. Conditions below a join that repeats their rows now store their errors instead of running again.
+
+Milliseconds on two workers at scale 1, the best of three runs that alternate with 0.3.0, whose time is in parentheses:
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Bounds | Both sides of a key are cast to `varchar(10)` | 732 (213) | 194 (184) |
+| Bounds | Both sides of two keys are cast to `integer` | 488 (219) | 222 (134) |
+| Bounds | A left join whose second key is cast | 258 (165) | 130 (136) |
+| Bounds | Three `EXISTS` with arithmetic | 798 (546) | 443 (427) |
+| Stored errors | A cast of `regexp_extract` on `orders`, joined with `lineitem` | 1135 (574) | 627 (563) |
+
 ## Wrong guesses and limits
 
 - The second evaluation was first the condition itself. The estimator applied its selectivity twice (15,038 rows for 45,114 in TPC-DS 72).

@@ -92,6 +92,32 @@ class ConnectorPushdownTest {
         assertThat(start.inputs().splitLists().getFirst()).hasSize(1);
     }
 
+    /** The values of {@code id} are 0 to 69999. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CAST(a.id AS integer)                 | false
+            length(CAST(a.id AS varchar(5)))      | false
+            length(CAST(a.id AS varchar(4)))      | true
+            CAST(a.id AS integer) * 30000         | false
+            CAST(a.id AS integer) * 40000         | true
+            CAST(a.id * (69999 - a.id) * 2 AS integer) | true
+            100 / (a.id + 1)                      | false
+            100 / (50 - a.id)                     | true
+            """)
+    void errorIsDeferredOnlyIfTheColumnRangesAllowIt(String value, boolean isDeferred) {
+        String sql = "SELECT count(*) FROM t a JOIN (VALUES 1, 2) b(id) ON a.id %% 100000 = b.id WHERE %s > 0"
+                .formatted(value);
+        assertThat(getValue(sql)).isEqualTo(Value.of(8));
+        assertThat(explain(sql).contains("raise(")).isEqualTo(isDeferred);
+    }
+
+    @Test
+    void keysThatCannotFailInTheColumnRangesNeedOneJoin() {
+        String sql = "SELECT count(*) FROM t a JOIN t b ON a.day + 1 = b.day - 1 AND a.id + 1 = b.id - 1";
+        assertThat(getValue(sql)).isEqualTo(Value.of(69998));
+        assertThat(explain(sql)).containsOnlyOnce("Join ").doesNotContainPattern("Join .* where ");
+    }
+
     private static String explain(String sql) {
         return new String(((Value.BytesValue) getValue("EXPLAIN " + sql)).value(), StandardCharsets.UTF_8);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.ValueOrder;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.Pushdown;
@@ -91,6 +92,18 @@ public abstract class ConnectorContract {
                 .allSatisfy(column ->
                         assertThat(other.getColumnStatistics(column)).isEqualTo(table.getColumnStatistics(column)));
         assertThat(Scans.toRows(other.getSample(columns))).isEqualTo(Scans.toRows(table.getSample(columns)));
+    }
+
+    @Test
+    void columnBoundsContainEveryValue() {
+        for (Column column : columns) {
+            table.findColumnBounds(column)
+                    .ifPresent(bounds -> assertThat(rows)
+                            .map(row -> row.get(columns.indexOf(column)))
+                            .filteredOn(value -> !Value.isNull(value))
+                            .allMatch(value -> ValueOrder.compare(column.type(), bounds.minimum(), value) <= 0
+                                    && ValueOrder.compare(column.type(), value, bounds.maximum()) <= 0));
+        }
     }
 
     @Test

@@ -45,7 +45,8 @@ final class GeneralFunctions {
                 .mark(NONDETERMINISTIC)
                 .acceptNulls()
                 .addKernel("(T, bigint) -> T", KernelFactory.IDENTITY);
-        for (String name : List.of(Operators.ROW_VALUE, Operators.SPECULATIVE, Operators.UNCHECKED)) {
+        for (String name :
+                List.of(Operators.ROW_VALUE, Operators.SPECULATIVE, Operators.UNCHECKED, Operators.IN_RANGE)) {
             functions.define(name, "Argument").addKernel("(T) -> T", KernelFactory.IDENTITY);
         }
         functions

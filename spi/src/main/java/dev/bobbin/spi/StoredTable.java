@@ -43,6 +43,11 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     }
 
     @Override
+    public Optional<ColumnBounds> findColumnBounds(Column column) {
+        return contents.findColumnBounds(column);
+    }
+
+    @Override
     public Batch getSample(List<Column> columns) {
         return contents.getSample(columns);
     }

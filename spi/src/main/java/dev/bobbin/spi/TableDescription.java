@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import java.util.List;
+import java.util.Optional;
 
 /** The columns and statistics of one version of a table. Equal data gives equal results from every method. Statistics may be loaded when they are first requested. */
 public interface TableDescription {
@@ -28,6 +29,11 @@ public interface TableDescription {
     }
 
     ColumnStatistics getColumnStatistics(Column column);
+
+    /** Returns bounds that hold for every row, unlike those of the statistics. An expression that cannot fail within them gets a cheaper plan. */
+    default Optional<ColumnBounds> findColumnBounds(Column column) {
+        return Optional.empty();
+    }
 
     /** Returns up to a few thousand rows from across the table, which stay valid. The same rows serve all columns. */
     Batch getSample(List<Column> columns);

@@ -17,6 +17,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ColumnBounds;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.CountedTable;
 import dev.bobbin.spi.FilterResult;
@@ -60,6 +61,7 @@ final class ParquetTable extends CountedTable implements TableContents {
             .softValues()
             .build();
     private final Map<Column, ColumnStatistics> statistics = new ConcurrentHashMap<>();
+    private final Map<Column, Optional<ColumnBounds>> bounds = new ConcurrentHashMap<>();
 
     ParquetTable(
             FileStorage storage,
@@ -168,6 +170,11 @@ final class ParquetTable extends CountedTable implements TableContents {
     public ColumnStatistics getColumnStatistics(Column column) {
         ColumnSample sample = sampler.getSample(column);
         return statistics.computeIfAbsent(column, _ -> summarizeFooters(column).estimateStatistics(sample));
+    }
+
+    @Override
+    public Optional<ColumnBounds> findColumnBounds(Column column) {
+        return bounds.computeIfAbsent(column, _ -> summarizeFooters(column).findBounds());
     }
 
     private ColumnRangeSummary summarizeFooters(Column column) {

@@ -1,23 +1,23 @@
 package dev.bobbin.execution.join;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import dev.bobbin.functions.expression.CallProperties;
-import dev.bobbin.core.vector.Value;
-import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds hash keys in the disjunctions of a join's filter. */
@@ -66,9 +66,9 @@ final class AlternativeKeys {
         Expression buildGuard = Expressions.mapColumns(
                 extractGuard(condition, column -> column >= probeColumnCount), column -> column - probeColumnCount);
         List<MatchKey> caughtKeys = new ArrayList<>();
-        BiConsumer<List<Expression>, List<Expression>> addFailingRows = (probe, build) -> alternatives.add(Stream.concat(
-                        caughtKeys.stream(), Stream.of(new MatchKey(createFlag(probe), createFlag(build), false)))
-                .toList());
+        BiConsumer<List<Expression>, List<Expression>> addFailingRows = (probe, build) -> alternatives.add(
+                Stream.concat(caughtKeys.stream(), Stream.of(new MatchKey(createFlag(probe), createFlag(build), false)))
+                        .toList());
         for (MatchKey key : keys) {
             if (CallProperties.canRejectValues(key.probe())) {
                 addFailingRows.accept(List.of(probeGuard, testFailure(key.probe())), List.of(buildGuard));
@@ -84,9 +84,14 @@ final class AlternativeKeys {
 
     /** Returns a predicate on one side's columns that is true wherever {@code condition} is true or fails. */
     private static Expression extractGuard(Expression condition, IntPredicate isOnSide) {
-        if (condition instanceof Call call && (call.name().equals(Operators.AND) || call.name().equals(Operators.OR))) {
+        if (condition instanceof Call call
+                && (call.name().equals(Operators.AND) || call.name().equals(Operators.OR))) {
             return combinePredicates(
-                    call.name(), call.arguments().stream().map(argument -> extractGuard(argument, isOnSide)).distinct().toList());
+                    call.name(),
+                    call.arguments().stream()
+                            .map(argument -> extractGuard(argument, isOnSide))
+                            .distinct()
+                            .toList());
         }
         return JoinBounds.canEvaluateEarly(condition)
                         && Expressions.getReferencedColumns(condition).stream().allMatch(isOnSide)

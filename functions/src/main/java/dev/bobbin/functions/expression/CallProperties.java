@@ -69,7 +69,7 @@ public final class CallProperties {
 
     private static boolean containsUncaughtCall(Expression expression, Predicate<Call> predicate) {
         if (expression instanceof Call call) {
-            if (catchesErrors(call)) {
+            if (catchesErrors(call) || call.name().equals(Operators.IN_RANGE)) {
                 return canFailExplicitly(call);
             }
             if (predicate.test(call) || failsExplicitly(call)) {

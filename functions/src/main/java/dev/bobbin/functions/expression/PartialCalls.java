@@ -29,8 +29,8 @@ import java.util.function.BiPredicate;
 final class PartialCalls {
     /** These fail only on an overflow or a size limit. */
     private static final Set<String> TOTAL_FUNCTIONS = splitNames("""
-            $add $subtract $multiply $negate $equal $not_equal $not_distinct $call_site $row_value $speculative $unchecked $pattern_locate
-            abs acos asin atan atan2 cbrt ceiling cos cosh degrees exp floor is_finite is_infinite is_nan ln log log10 log2 power
+            $add $subtract $multiply $negate $equal $not_equal $not_distinct $call_site $row_value $speculative $unchecked $in_range
+            $pattern_locate abs acos asin atan atan2 cbrt ceiling cos cosh degrees exp floor is_finite is_infinite is_nan ln log log10 log2 power
             radians round sign sin sinh sqrt tan tanh truncate bitwise_and bitwise_not bitwise_or bitwise_xor
             concat concat_ws ends_with length lower ltrim replace reverse rtrim starts_with substring trim upper
             crc32 md5 sha1 sha256 sha512 to_base64 to_hex to_utf8 url_encode xxhash64 json_format

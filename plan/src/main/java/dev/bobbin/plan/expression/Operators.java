@@ -36,6 +36,9 @@ public final class Operators {
     /** Returns its argument, a copy of an expression that raises the errors itself. Only logical plans have it. */
     public static final String UNCHECKED = "$unchecked";
 
+    /** Returns its argument, which cannot fail for the values that its columns have. Only logical plans have it. */
+    public static final String IN_RANGE = "$in_range";
+
     /** Raises its argument, a result of {@link #ERROR_OF}. Returns true if that is null. */
     public static final String RAISE = "$raise";
 

@@ -1,6 +1,5 @@
 package dev.bobbin.planner.conversion;
 
-import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
@@ -15,6 +14,7 @@ import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeBuilder;
 import dev.bobbin.planner.logical.ComputeNode;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
@@ -156,7 +156,8 @@ public final class NodeConverter {
         // Each sub-query is joined to the rows that the earlier conjuncts keep, which also filter the domain of its
         // correlation. A conjunct whose errors cannot be deferred follows the sub-queries, which may guard it.
         Expressions.splitConjuncts(predicate).stream()
-                .sorted(Comparator.comparing(ExpressionProperties::failsImmediately).thenComparing(Subqueries::containsSubquery)
+                .sorted(Comparator.comparing(ExpressionProperties::failsImmediately)
+                        .thenComparing(Subqueries::containsSubquery)
                         .thenComparing(conjunct ->
                                 Subqueries.containsSubquery(conjunct) && CallProperties.canRejectValues(conjunct)))
                 .forEach(converter::addFilter);

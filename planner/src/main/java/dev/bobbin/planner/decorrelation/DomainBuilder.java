@@ -1,7 +1,5 @@
 package dev.bobbin.planner.decorrelation;
 
-import dev.bobbin.functions.expression.CallProperties;
-import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Assignment;
@@ -57,8 +55,8 @@ final class DomainBuilder {
         return LogicalNodes.anyMatch(
                         subquery,
                         node -> node.getExpressions().stream()
-                                .anyMatch(expression ->
-                                        Columns.readsAny(expression, outerIds) && ExpressionProperties.failsImmediately(expression)))
+                                .anyMatch(expression -> Columns.readsAny(expression, outerIds)
+                                        && ExpressionProperties.failsImmediately(expression)))
                 && LogicalNodes.countNodes(outer) <= MAX_EXACT_NODE_COUNT;
     }
 

@@ -50,6 +50,8 @@ import java.util.function.Predicate;
  * above, a failing condition keeps it, and the error is raised only if the row remains. See journal/deferred-errors.md.
  */
 public final class ErrorDeferral {
+    private static final double MAX_REEVALUATION_FACTOR = 2;
+
     private final ColumnAllocator allocator;
     private final Estimator estimator;
     private final Evaluator evaluator;
@@ -61,7 +63,8 @@ public final class ErrorDeferral {
     }
 
     public LogicalNode rewrite(LogicalNode root) {
-        return Speculation.removeMarks(rewrite(root, DeferralScope.NONE).node());
+        return Speculation.removeMarks(rewrite(InRangeCalls.markCalls(root, allocator, evaluator), DeferralScope.NONE)
+                .node());
     }
 
     private PendingRows rewrite(LogicalNode node, DeferralScope scope) {
@@ -223,8 +226,8 @@ public final class ErrorDeferral {
             case INNER, FULL -> leftScope;
             case LEFT, SEMI, ANTI, MARK -> DeferralScope.SPECULATIVE;
         };
-        PendingRows left = rewrite(join.left(), leftScope);
-        PendingRows right = rewrite(join.right(), rightScope);
+        PendingRows left = rewriteJoinInput(join, join.left(), leftScope);
+        PendingRows right = rewriteJoinInput(join, join.right(), rightScope);
         return new JoinDeferral(
                         join,
                         join.kind() == JoinKind.FULL ? left.storeErrors(allocator) : left,
@@ -233,6 +236,16 @@ public final class ErrorDeferral {
                         allocator,
                         estimator)
                 .build();
+    }
+
+    /** If {@code join} repeats the rows of {@code input}, they carry their errors, so that a condition is not evaluated for each copy. */
+    private PendingRows rewriteJoinInput(JoinNode join, LogicalNode input, DeferralScope scope) {
+        PendingRows rows = rewrite(input, scope);
+        return !rows.conjuncts().isEmpty()
+                        && estimator.estimateRowCount(join)
+                                > MAX_REEVALUATION_FACTOR * estimator.estimateRowCount(input)
+                ? rows.storeErrors(allocator)
+                : rows;
     }
 
     private JoinNode computeMarkOperand(JoinNode join) {

@@ -270,9 +270,9 @@ final class JoinDeferral {
                 pairs.replaceAll(node -> new FilterNode(node, List.of(ErrorColumn.createCheck(error.output()))));
             } else {
                 errors.add(new ErrorColumn(
-                    error.output(),
-                    getMatchDependentIds(),
-                    isSpeculative ? Speculation.SPECULATIVE : Speculation.NONE));
+                        error.output(),
+                        getMatchDependentIds(),
+                        isSpeculative ? Speculation.SPECULATIVE : Speculation.NONE));
                 outputs.add(error.output());
             }
         }

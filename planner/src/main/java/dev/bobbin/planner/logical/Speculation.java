@@ -70,7 +70,9 @@ public enum Speculation {
 
     public static Expression removeMarks(Expression expression) {
         return switch (expression) {
-            case Call call when isMark(call) -> removeMarks(call.arguments().getFirst());
+            case Call call
+            when isMark(call) || call.name().equals(Operators.IN_RANGE) ->
+                removeMarks(call.arguments().getFirst());
             case Call call ->
                 new Call(call.name(), Lists.transform(call.arguments(), Speculation::removeMarks), call.type());
             case Expression.Lambda lambda ->
@@ -93,11 +95,12 @@ public enum Speculation {
                 : new Call(call.name(), Lists.transform(call.arguments(), this::markCalls), call.type());
     }
 
-    private static boolean isMark(Call call) {
+    public static boolean isMark(Call call) {
         return call.name().equals(Operators.SPECULATIVE) || call.name().equals(Operators.UNCHECKED);
     }
 
-    private static LogicalNode rewriteExpressions(LogicalNode node, UnaryOperator<Expression> rewriter) {
+    /** Rewrites the expressions of {@code node} that can have marks. */
+    public static LogicalNode rewriteExpressions(LogicalNode node, UnaryOperator<Expression> rewriter) {
         return switch (node) {
             case FilterNode filter ->
                 new FilterNode(

@@ -3,9 +3,11 @@ package dev.bobbin.spi.statistics;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.ValueOrder;
+import dev.bobbin.spi.ColumnBounds;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.scan.ColumnRange;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /** Combines the metadata of one column over the parts of a table, to sharpen the estimates from a sample. */
@@ -46,6 +48,10 @@ public final class ColumnRangeSummary {
         if (Value.isNull(maximum) || ValueOrder.compare(type, range.maximum(), maximum) > 0) {
             maximum = range.maximum();
         }
+    }
+
+    public Optional<ColumnBounds> findBounds() {
+        return bounded && !Value.isNull(minimum) ? Optional.of(new ColumnBounds(minimum, maximum)) : Optional.empty();
     }
 
     public ColumnStatistics estimateStatistics(ColumnSample sample) {

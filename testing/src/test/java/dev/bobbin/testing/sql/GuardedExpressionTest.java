@@ -212,6 +212,11 @@ class GuardedExpressionTest {
                     .asString();
 
             assertThat(plan).contains("HashJoin").doesNotContainPattern("Join.* where (?!is_error)");
+            assertThat(plan).containsPattern("HashJoin \\w+ on [^\\n]*expression");
+            assertThat(plan.lines().filter(line -> line.matches(".*Join.* where .*")))
+                    .hasSameSizeAs(plan.lines()
+                            .filter(line -> line.contains("Filter is_error("))
+                            .toList());
         }
     }
 
@@ -318,6 +323,63 @@ class GuardedExpressionTest {
     @ExpectedFailure("errors-that-are-not-deferred")
     void onlyKeyOfAJoinDoesNotFailIfTheOtherInputIsEmpty() {
         assertValue("SELECT count(o.id) FROM refs r LEFT JOIN orders o ON CAST(text AS bigint) = o.id AND o.id < 0", 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"IF(divisor = 0, fail('invalid'), true)", "CAST(text AS integer) + random() > 0"})
+    void conditionThatCannotBeDeferredRunsAfterSubqueries(String condition) {
+        conditionRunsAfterJoinsAndSubqueries(condition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"kind > random()", "IF(kind < 0, fail('invalid'), kind > 0)"})
+    void conditionThatCannotMoveIsAGuard(String guard) {
+        assertValue("SELECT count(*) FROM refs WHERE %s AND CAST(text AS integer) > 0".formatted(guard), 500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM refs r JOIN orders o ON %s",
+                "SELECT count(r.id + o.id) FROM refs r FULL JOIN orders o ON %s",
+                "SELECT count(*) FROM (SELECT * FROM refs WHERE id < 10) r JOIN (SELECT id FROM refs) o ON %s",
+                "SELECT 1000 - count(*) FROM refs r WHERE NOT EXISTS (SELECT 1 FROM orders o WHERE %s)"
+            })
+    void failingKeyInADisjunctionRaisesItsErrorUnlessItIsGuarded(String sql) {
+        String condition = "(%s AND CAST(r.text AS bigint) = o.id) OR r.id = o.id + 5000";
+        for (String guard : List.of("r.kind = 1", "r.kind * 2 = o.id % 2 + 1", "r.kind * 5000 > o.id")) {
+            assertValue(sql.formatted(condition.formatted(guard)), 5);
+        }
+        for (String guard : List.of("true", "r.kind < 2 AND o.id > 0", "r.kind = o.id % 2")) {
+            assertThat(ENGINE.execute(sql.formatted(condition.formatted(guard))).errorName())
+                    .as(guard)
+                    .isEqualTo("INVALID_CAST_ARGUMENT");
+        }
+    }
+
+    @Test
+    @ExpectedFailure("failing-key-pairs-are-quadratic")
+    void rowWhoseKeyFailsIsNotPairedWithEveryRow() {
+        assertThat(explainQuery("""
+                SELECT count(*) FROM refs r JOIN (SELECT * FROM refs WHERE id < 50) s ON CAST(s.text AS bigint) = r.id
+                WHERE EXISTS (SELECT 1 FROM orders o WHERE o.id = r.id AND o.id > s.kind)""")).doesNotContain("NestedLoopJoin");
+    }
+
+    @Test
+    void outerJoinRaisesTheErrorOfItsKeyBeforeTheNextJoin() {
+        assertThat(explainQuery("""
+                SELECT count(*) FROM refs r LEFT JOIN refs s ON CAST(s.text AS bigint) = r.id AND s.id < r.id
+                JOIN kinds k ON k.kind = coalesce(s.kind, r.kind)""")).containsSubsequence("Union", "raise(", "NestedLoopJoin");
+    }
+
+    @Test
+    void conditionIsNotEvaluatedAgainAboveAJoinThatRepeatsItsRows() {
+        assertThat(explainQuery("SELECT r.id FROM refs r JOIN kinds k ON r.kind = k.kind WHERE url_decode(name) > 'a'"))
+                .containsSubsequence("raise(", "HashJoin", "error_of(");
+    }
+
+    private static String explainQuery(String sql) {
+        return ENGINE.execute("EXPLAIN " + sql).rows().getFirst().get(0).asString();
     }
 
     private static void assertValue(String sql, long expected) {

@@ -20,6 +20,7 @@ import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ColumnBounds;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.StoredTable;
@@ -178,6 +179,11 @@ public final class IcebergSnapshot implements TableContents {
         ColumnSample sample = summary.get().sampler().getSample(column);
         return statistics.computeIfAbsent(
                 column, _ -> requireNonNull(summary.get().ranges().get(column)).estimateStatistics(sample));
+    }
+
+    @Override
+    public Optional<ColumnBounds> findColumnBounds(Column column) {
+        return Optional.ofNullable(summary.get().ranges().get(column)).flatMap(ColumnRangeSummary::findBounds);
     }
 
     private ColumnStatistics getHiddenColumnStatistics(Column column) {
