@@ -16,17 +16,13 @@ public interface FileStorage {
     /**
      * Returns the files at any depth below {@code directory}, ordered by location; none if it does not exist.
      *
-     * @param includesName tests the name of each file and of each directory above it
+     * @param includesName tests the name of each file and of each directory above it, on any thread
+     * @param ignoresFileName omits files, but not directories; their changes never fail the listing
      */
-    List<FileEntry> listFiles(String directory, Predicate<String> includesName);
+    List<FileEntry> listFiles(String directory, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter);
 
-    /** Also omits the files, but not the directories, whose name matches {@code ignoresFileName}. Their changes never fail the listing. */
-    default List<FileEntry> listFiles(
-            String directory, Predicate<String> includesName, Predicate<String> ignoresFileName) {
-        return listFiles(directory, includesName).stream()
-                .filter(file -> !ignoresFileName.test(
-                        file.location().substring(file.location().lastIndexOf('/') + 1)))
-                .toList();
+    default List<FileEntry> listFiles(String directory, Predicate<String> includesName) {
+        return listFiles(directory, includesName, _ -> false, DirectoryFilter.INCLUDE_ALL);
     }
 
     /** Returns the files that are not {@linkplain #isHidden hidden}. */

@@ -40,6 +40,7 @@ final class LocalListing extends SimpleFileVisitor<Path> {
     private final Path root;
     private final Predicate<String> includesName;
     private final Predicate<String> ignoresFileName;
+    private final DirectoryFilter filter;
     private final SequencedMap<Path, VisitedPath> visitedPaths = new LinkedHashMap<>();
     private final List<Path> directories = new ArrayList<>();
     private final List<FileEntry> files = new ArrayList<>();
@@ -47,17 +48,18 @@ final class LocalListing extends SimpleFileVisitor<Path> {
     private @Nullable Path replacedDirectory;
     private @Nullable Path removedPath;
 
-    private LocalListing(Path root, Predicate<String> includesName, Predicate<String> ignoresFileName) {
+    private LocalListing(Path root, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+ this.filter = filter;
         this.root = root;
         this.includesName = includesName;
         this.ignoresFileName = ignoresFileName;
     }
 
     /** Walks again after a change. The last attempt accepts replaced files, but no removed path, whose rows may now be in an unlisted file. */
-    static List<FileEntry> listFiles(Path root, Predicate<String> includesName, Predicate<String> ignoresFileName)
+    static List<FileEntry> listFiles(Path root, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter)
             throws IOException {
         for (int attempt = 1; ; attempt++) {
-            LocalListing listing = new LocalListing(root, includesName, ignoresFileName);
+            LocalListing listing = new LocalListing(root, includesName, ignoresFileName, filter);
             listing.walkTree(root);
             listing.addNewEntries();
             // In reverse order, each directory is checked after its files.
@@ -149,7 +151,7 @@ final class LocalListing extends SimpleFileVisitor<Path> {
 
     @Override
     public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-        if (isExcluded(path)) {
+        if (isExcluded(path) || (!path.equals(root) && filter.matchDirectory(root.relativize(path) + "/") == DirectoryFilter.Match.NONE)) {
             return FileVisitResult.SKIP_SUBTREE;
         }
         directories.add(path);

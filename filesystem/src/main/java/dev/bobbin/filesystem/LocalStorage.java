@@ -1,5 +1,6 @@
 package dev.bobbin.filesystem;
 
+import com.google.common.collect.Range;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.io.ReadAdvice;
@@ -51,19 +52,13 @@ public final class LocalStorage implements FileStorage {
     }
 
     @Override
-    public List<FileEntry> listFiles(String directory, Predicate<String> includesName) {
-        return listFiles(directory, includesName, _ -> false);
-    }
-
-    @Override
-    public List<FileEntry> listFiles(
-            String directory, Predicate<String> includesName, Predicate<String> ignoresFileName) {
+    public List<FileEntry> listFiles(String directory, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
         Path root = toPath(directory);
         if (Files.notExists(root, LinkOption.NOFOLLOW_LINKS)) {
             return List.of();
         }
         try {
-            return LocalListing.listFiles(root, includesName, ignoresFileName);
+            return LocalListing.listFiles(root, includesName, ignoresFileName, filter);
         } catch (IOException e) {
             throw FileStorage.createError("list", directory, e);
         }

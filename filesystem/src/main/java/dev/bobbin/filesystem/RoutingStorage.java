@@ -25,14 +25,8 @@ public final class RoutingStorage implements FileStorage {
     }
 
     @Override
-    public List<FileEntry> listFiles(String directory, Predicate<String> includesName) {
-        return getStorage(directory).listFiles(directory, includesName);
-    }
-
-    @Override
-    public List<FileEntry> listFiles(
-            String directory, Predicate<String> includesName, Predicate<String> ignoresFileName) {
-        return getStorage(directory).listFiles(directory, includesName, ignoresFileName);
+    public List<FileEntry> listFiles(String directory, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+        return getStorage(directory).listFiles(directory, includesName, ignoresFileName, filter);
     }
 
     @Override

@@ -112,59 +112,12 @@ public final class S3Storage implements FileStorage {
 
     @Override
     public List<String> listDirectories(String directory) {
-        ObjectName parent = ObjectName.parse(directory + "/");
-        try {
-            return listPages(parent, "/")
-                    .flatMap(page -> page.commonPrefixes().stream())
-                    .map(common -> common.prefix()
-                            .substring(parent.key().length(), common.prefix().length() - 1))
-                    .filter(name -> !name.isEmpty())
-                    .sorted()
-                    .toList();
-        } catch (SdkException e) {
-            throw FileStorage.createError("list", directory, e);
-        }
+        return new S3Listing(client, directory).listDirectories();
     }
 
     @Override
-    public List<FileEntry> listFiles(String directory, Predicate<String> includesName) {
-        ObjectName parent = ObjectName.parse(directory + "/");
-        List<FileEntry> files = new ArrayList<>();
-        try {
-            listPages(parent, null).flatMap(page -> page.contents().stream()).forEach(object -> {
-                String path = object.key().substring(parent.key().length());
-
-                if (!object.key().endsWith("/")
-                        && Splitter.on('/').splitToStream(path).allMatch(includesName)) {
-                    files.add(new FileEntry(directory + "/" + path, object.size(), object.eTag()));
-                }
-            });
-        } catch (SdkException e) {
-            throw FileStorage.createError("list", directory, e);
-        }
-        files.sort(Comparator.comparing(FileEntry::location));
-        return files;
-    }
-
-    /** The SDK ends a listing at any page without a continuation token, and parses an empty or foreign document as an empty page. */
-    private Stream<ListObjectsV2Response> listPages(ObjectName parent, @Nullable String delimiter) {
-        return client
-                .get()
-                .listObjectsV2Paginator(request ->
-                        request.bucket(parent.bucket()).prefix(parent.key()).delimiter(delimiter))
-                .stream()
-                .map(S3Storage::checkPage);
-    }
-
-    private static ListObjectsV2Response checkPage(ListObjectsV2Response page) {
-        if (page.isTruncated() == null && page.name() == null) {
-            throw SdkException.create("The response to ListObjectsV2 has neither IsTruncated nor Name", null);
-        }
-        if (Boolean.TRUE.equals(page.isTruncated()) && Strings.isNullOrEmpty(page.nextContinuationToken())) {
-            throw SdkException.create(
-                    "The response to ListObjectsV2 is truncated but has no NextContinuationToken", null);
-        }
-        return page;
+    public List<FileEntry> listFiles(String directory, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+        try (S3Listing listing = new S3Listing(client, directory)) { return listing.listFiles(includesName, ignoresFileName, filter); }
     }
 
     @Override
@@ -240,7 +193,7 @@ public final class S3Storage implements FileStorage {
         ObjectName parent = ObjectName.parse(directory + "/");
         Map<String, Instant> files = new TreeMap<>();
         try {
-            listPages(parent, null)
+            new S3Listing(client, directory).listPages("", null)
                     .flatMap(page -> page.contents().stream())
                     .forEach(object -> files.put(
                             directory + "/"

@@ -70,7 +70,7 @@ class LocalListingTest {
                     }
                     return true;
                 },
-                name -> name.endsWith(".tmp"));
+                name -> name.endsWith(".tmp"), DirectoryFilter.INCLUDE_ALL);
         assertThat(files).hasSize(3);
     }
 

@@ -1,5 +1,9 @@
 package dev.bobbin.connectors.files;
 
+import dev.bobbin.spi.io.PlanningSlot;
+import dev.bobbin.filesystem.DirectoryFilter;
+import dev.bobbin.spi.io.BackgroundIo;
+import java.util.concurrent.CompletableFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
@@ -45,36 +49,15 @@ import org.jspecify.annotations.Nullable;
  * and never become part of a path, so a query cannot leave the root.
  */
 public final class FilesCatalog implements Catalog {
-    private static final int MAX_CACHED_FILE_COUNT = 500_000;
+    private static final int MAX_RECENT_DIRECTORY_COUNT = 10_000;
 
-    /** The cache weight of a table's samples, where one file has weight 1. */
-    private static final int TABLE_WEIGHT = 2000;
-
-    /**
-     * @param directory relative to the root
-     * @param listingHostId see {@link TableDirectory}
-     */
-    record HandlePayload(
-            String directory,
-            FileKind kind,
-            TextOptions options,
-            boolean hasHiddenPath,
-            @Nullable String listingHostId) {}
-
-    private record ListedTable(List<FileEntry> files, TableHandle handle, TableContents contents) {}
-
-    private final String name;
     private final FileStorage storage;
     private final String root;
     private final MountChecks mountChecks;
-    private final @Nullable Boolean isShared;
-    private final ContentHashes hashes;
-    private final ParquetFormat parquet;
-    private final Cache<String, ListedTable> tables = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_FILE_COUNT)
-            .weigher((String _, ListedTable table) ->
-                    TABLE_WEIGHT + table.files().size())
-            .build();
+    private final TableLoader loader;
+
+    /** The directories that table names had most recently. */
+    private final Cache<List<String>, String> recentDirectories = Caffeine.newBuilder().maximumSize(MAX_RECENT_DIRECTORY_COUNT).build();
 
     /**
      * @param root an absolute path or a URI, without a trailing slash
@@ -87,13 +70,10 @@ public final class FilesCatalog implements Catalog {
             FooterCache footers,
             MountChecks mountChecks,
             @Nullable Boolean isShared) {
-        this.isShared = isShared;
         this.mountChecks = mountChecks;
-        this.name = name;
         this.storage = storage;
         this.root = root;
-        hashes = new ContentHashes(storage);
-        parquet = new ParquetFormat(storage, hashes, footers);
+        loader = new TableLoader(name, storage, root, footers, isShared);
     }
 
     @Override
@@ -110,11 +90,7 @@ public final class FilesCatalog implements Catalog {
 
     @Override
     public Optional<Table> findTable(Session session, String schema, String table) {
-        return findSchemaDirectory(schema)
-                .flatMap(
-                        parent -> findTableDirectory(root + "/" + parent, table).map(child -> parent + "/" + child))
-                .flatMap(directory -> loadTable(schema, table, directory))
-                .map(listed -> new StoredTable(listed.handle(), listed.contents(), session));
+        return PlanningSlot.callBlocking(() -> resolveAndLoadTable(session, schema, table));
     }
 
     @Override
@@ -125,25 +101,14 @@ public final class FilesCatalog implements Catalog {
                     ListMultimap<String, String> directoriesByName = Multimaps.index(
                             listTableDirectories(location), directory -> directory.toLowerCase(Locale.ROOT));
                     return table -> findDirectory(location, directoriesByName.get(table), table)
-                            .flatMap(child -> loadTable(schema, table, parent + "/" + child))
-                            .map(listed -> TableDefinition.ofColumns(
-                                    new StoredTable(listed.handle(), listed.contents(), session).getColumns()));
+                            .flatMap(child -> loadTable(session, new TablePath(schema, table, parent + "/" + child))).map(found -> TableDefinition.ofColumns(found.getColumns()));
                 })
                 .orElse(_ -> Optional.empty());
     }
 
     @Override
     public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
-        HandlePayload payload = RecordCodec.decode(table.payload(), HandlePayload.class);
-        return getFormat(payload.kind())
-                .openSplit(
-                        new TableDirectory(
-                                root + "/" + payload.directory(),
-                                payload.options(),
-                                payload.hasHiddenPath(),
-                                payload.listingHostId()),
-                        split,
-                        request);
+        return loader.openSplit(table, split, request);
     }
 
     @Override
@@ -151,84 +116,33 @@ public final class FilesCatalog implements Catalog {
         return RoutingStorage.getReadLatency(root);
     }
 
-    /** Lists the files anew, and keeps the schema, samples and statistics for as long as the listing stays the same. */
-    private Optional<ListedTable> loadTable(String schema, String table, String directory) {
-        String location = root + "/" + directory;
-        List<FileEntry> files = storage.listFiles(
-                location,
-                fileName -> {
-                    TransactionalFormats.rejectMarker(fileName, location);
-                    return !FileStorage.isHidden(fileName)
-                            || fileName.equals(TextOptions.DECLARATION_FILE_NAME)
-                            || TransactionalFormats.isDatabricksMarker(fileName);
-                },
-                FileKind::isIgnoredName);
-        ListedTable cached = tables.getIfPresent(directory);
-        if (cached != null && cached.files().equals(files)) {
-            return Optional.of(cached);
-        }
-        TransactionalFormats.rejectStaleFiles(storage, files);
-        String declarationLocation = location + "/" + TextOptions.DECLARATION_FILE_NAME;
-        TableDeclaration declaration = files.stream()
-                .filter(file -> file.location().equals(declarationLocation))
-                .findFirst()
-                .map(file -> TableDeclaration.read(storage, file))
-                .orElse(TableDeclaration.EMPTY);
-        Map<FileKind, List<FileEntry>> filesByKind = files.stream()
-                .filter(FileKind::isDataFile)
-                .collect(Collectors.groupingBy(
-                        file -> Objects.requireNonNullElse(declaration.format(), FileKind.of(file)),
-                        TreeMap::new,
-                        Collectors.toList()));
-        if (filesByKind.isEmpty()) {
-            return Optional.empty();
-        }
-        if (filesByKind.size() > 1) {
-            throw new BobbinException(
-                    ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
-                    "Table %s.%s has files in different formats: %s. Set format in %s, or start the name of a file that holds no data with an underscore"
-                            .formatted(
-                                    schema,
-                                    table,
-                                    filesByKind.values().stream()
-                                            .map(group -> group.getFirst().location())
-                                            .collect(Collectors.joining(" and ")),
-                                    TextOptions.DECLARATION_FILE_NAME));
-        }
-        Map.Entry<FileKind, List<FileEntry>> data = Iterables.getOnlyElement(filesByKind.entrySet());
-        UnreadableFiles unreadableFiles = new UnreadableFiles();
-        String listingHostId = mayHaveCopies(location) ? LocalFileVersions.HOST_ID : null;
-        TableContents contents = getFormat(data.getKey())
-                .loadContents(
-                        new TableDirectory(location, declaration.textOptions(), false, listingHostId),
-                        declaration,
-                        data.getValue(),
-                        unreadableFiles);
-        byte[] payload = RecordCodec.encode(new HandlePayload(
-                directory,
-                data.getKey(),
-                declaration.textOptions(),
-                !contents.getHiddenColumns().isEmpty(),
-                listingHostId));
-        ListedTable loaded = new ListedTable(files, new TableHandle(name, schema, table, payload), contents);
-        if (!unreadableFiles.hasTransientFailure()) {
-            tables.put(directory, loaded);
-        }
-        return Optional.of(loaded);
+    private Optional<String> resolveDirectory(String schema, String table) {
+        return findSchemaDirectory(schema)
+                .flatMap(parent -> findTableDirectory(root + "/" + parent, table).map(child -> parent + "/" + child));
     }
 
-    private boolean mayHaveCopies(String location) {
-        return LocalStorage.findPath(location)
-                .filter(path -> !(isShared == null ? LocalFileVersions.isOnNetworkFileSystem(path) : isShared))
-                .isPresent();
+    /** On an object store, loads the directory that the name had before while two further requests confirm it. */
+    private Optional<Table> resolveAndLoadTable(Session session, String schema, String table) {
+        String recent = recentDirectories.getIfPresent(List.of(schema, table));
+        Optional<String> directory;
+        if (recent != null && RoutingStorage.getReadLatency(root) == ReadLatency.NETWORK) {
+            CompletableFuture<Optional<String>> resolved = BackgroundIo.supply(() -> resolveDirectory(schema, table));
+            CompletableFuture<Optional<Table>> loaded = CompletableFuture.supplyAsync(() -> loadTable(session, new TablePath(schema, table, recent)), Runnable::run);
+            directory = BackgroundIo.awaitCancellably(resolved);
+            if (directory.equals(Optional.of(recent))) {
+                return BackgroundIo.await(loaded);
+            }
+            recentDirectories.invalidate(List.of(schema, table));
+        } else {
+            directory = resolveDirectory(schema, table);
+        }
+        directory.ifPresent(found -> recentDirectories.put(List.of(schema, table), found));
+        return directory.flatMap(found -> loadTable(session, new TablePath(schema, table, found)));
     }
 
-    private TableFormat getFormat(FileKind kind) {
-        return switch (kind) {
-            case PARQUET -> parquet;
-            case CSV -> new TextFormat(storage, hashes, CsvRecords::new);
-            case JSON_LINES -> new TextFormat(storage, hashes, (file, _, range) -> new JsonRecords(file, range));
-        };
+    private Optional<Table> loadTable(Session session, TablePath path) {
+        return loader.loadTable(path, loader.listFiles(path, DirectoryFilter.INCLUDE_ALL))
+                .map(loaded -> new StoredTable(loaded.handle(), loaded.contents(), session));
     }
 
     private List<String> listSchemaDirectories() {

@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.files;
 
+import dev.bobbin.filesystem.RoutingStorage;
+import dev.bobbin.spi.ReadLatency;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -43,6 +45,8 @@ final class ParquetFormat implements TableFormat {
         }
     }
 
+    private static final int MAX_CONCURRENT_FOOTER_REQUESTS = 384;
+
     private final FileStorage storage;
     private final ContentHashes hashes;
     private final FooterCache footers;
@@ -60,14 +64,14 @@ final class ParquetFormat implements TableFormat {
             List<FileEntry> files,
             UnreadableFiles unreadableFiles) {
         List<ParquetFile> parquetFiles = unreadableFiles.loadReadable(
-                files,
-                entry -> new ParquetFile(entry, directory.getPartition(entry), footers.getFooter(storage, entry)));
+                files, RoutingStorage.getReadLatency(directory.location()) == ReadLatency.NETWORK ? MAX_CONCURRENT_FOOTER_REQUESTS : ParallelLoader.MAX_CONCURRENT_READS,
+                entry -> new ParquetFile(entry, directory.getPartition(entry), footers.getRetainedFooter(storage, entry)));
         unreadableFiles.requireReadableFile(files.size());
         SchemaUnion schema = new SchemaUnion(declaration);
         Set<String> inspectedColumns = Sets.difference(
                 findVaryingColumns(parquetFiles), declaration.columns().keySet());
-        Iterator<BitSet> emptyLeaves = ParallelLoader.loadAll(
-                        parquetFiles,
+        Iterator<BitSet> emptyLeaves = ParallelLoader.loadCancellably(
+ parquetFiles, ParallelLoader.MAX_CONCURRENT_READS,
                         file -> EmptyLeaves.findIndexes(storage, file.entry(), file.footer(), inspectedColumns))
                 .iterator();
         parquetFiles.forEach(file -> schema.addFile(file.entry(), file.footer(), emptyLeaves.next()));

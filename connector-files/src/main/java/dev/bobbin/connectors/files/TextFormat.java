@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.files;
 
+import dev.bobbin.spi.io.ParallelLoader;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -158,7 +159,7 @@ final class TextFormat implements TableFormat {
         boolean hasUnnamedData = false;
         for (List<FileEntry> group : Lists.partition(files, FILES_PER_INSPECTION)) {
             for (Inspection inspection : unreadableFiles.loadReadable(
-                    group, entry -> inspectFile(directory, entry, rowLimit, declaration.inferColumns()))) {
+                    group, ParallelLoader.MAX_CONCURRENT_READS, entry -> inspectFile(directory, entry, rowLimit, declaration.inferColumns()))) {
                 heads.add(inspection.head());
                 hasUnnamedData |= inspection.hasUnnamedData();
                 if (inspection.hasDetectedHeader()) {

@@ -23,8 +23,8 @@ final class UnreadableFiles {
     private volatile boolean hasTransientFailure;
 
     /** Applies {@code loader} to the files in parallel, records those that are invalid, and returns the others' results in order. */
-    <R> List<R> loadReadable(List<FileEntry> entries, Function<FileEntry, R> loader) {
-        return ParallelLoader.loadAll(entries, entry -> loadFile(entry, loader)).stream()
+    <R> List<R> loadReadable(List<FileEntry> entries, int concurrency, Function<FileEntry, R> loader) {
+        return ParallelLoader.loadCancellably(entries, concurrency, entry -> loadFile(entry, loader)).stream()
                 .flatMap(Optional::stream)
                 .toList();
     }

@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg;
 
+import dev.bobbin.spi.io.PlanningSlot;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import dev.bobbin.core.error.BobbinException;
@@ -45,7 +46,7 @@ public record CatalogCalls(String catalog, List<String> secrets, OutageRetry ret
 
     /** Repeats {@code request}, which must be idempotent, while the catalog is unavailable. */
     public <T> T call(String action, Supplier<T> request) {
-        return callOnce(action, () -> retry.call(CatalogCalls::isOutage, request));
+        return PlanningSlot.callBlocking(() -> callOnce(action, () -> retry.call(CatalogCalls::isOutage, request)));
     }
 
     public <T> T callOnce(String action, Supplier<T> request) {

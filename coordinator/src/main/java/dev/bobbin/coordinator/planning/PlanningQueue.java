@@ -22,15 +22,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts planning jobs in order, a few at a time, so that a burst does not take the CPU from the scheduler and the log. A
- * job releases its slot after {@link #SLOT_TIMEOUT_MILLIS} and continues, so a long one does not delay the others.
- * It also releases its slot when it needs one of the {@link LargeScanPermits}.
+ * job releases its {@link JobSlot} after a timeout and continues, so a long one does not delay the others.
+ * It also releases its slot during I/O, and when it needs one of the {@link LargeScanPermits}.
  */
 final class PlanningQueue implements AutoCloseable {
     static final int LARGE_SCAN_PERMIT_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
     private static final Logger LOG = LoggerFactory.getLogger(PlanningQueue.class);
     private static final int MIN_SLOT_COUNT = 4;
-    private static final long SLOT_TIMEOUT_MILLIS = 100;
 
     private final ExecutorService slots;
     private final LargeScanPermits largeScans = new LargeScanPermits(LARGE_SCAN_PERMIT_COUNT, Duration.ofSeconds(10));
@@ -76,24 +75,20 @@ final class PlanningQueue implements AutoCloseable {
     }
 
     private void runInSlot(String user, Runnable completion, CompletableFuture<?> result) {
-        CountDownLatch slotReleased = new CountDownLatch(1);
+        JobSlot slot = new JobSlot(slots);
         Future<?> running = PlanningThreads.submit(() -> largeScans.runJob(
                 user,
-                () -> {
+                () -> slot.runJob(() -> {
                     completion.run();
                     return true;
-                },
-                slotReleased::countDown));
+                }),
+                slot::releaseSlot));
         var _ = result.whenComplete((_, _) -> {
-            slotReleased.countDown();
+            slot.releaseSlot();
             if (result.isCancelled()) {
                 running.cancel(true);
             }
         });
-        try {
-            var _ = slotReleased.await(SLOT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-        }
+        slot.holdSlot();
     }
 }

@@ -1,5 +1,7 @@
 package dev.bobbin.coordinator.planning;
 
+import dev.bobbin.spi.io.PlanningSlot;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.id.QueryId;
@@ -51,6 +53,24 @@ class PlanningQueueTest {
             finish.complete(true);
             assertThat(results).allMatch(CompletableFuture::join);
         }
+    }
+
+    @Test
+    void jobQueuesForASlotAgainOnlyIfItLostItsOwnDuringIo() {
+        AtomicInteger requestCount = new AtomicInteger();
+        JobSlot slot = new JobSlot(task -> {
+            requestCount.incrementAndGet();
+            Thread.ofVirtual().start(task);
+        });
+
+        var _ = slot.runJob(() -> PlanningSlot.callBlocking(() -> true));
+        assertThat(requestCount).hasValue(0);
+
+        var _ = slot.runJob(() -> PlanningSlot.callBlocking(() -> {
+            slot.holdSlot();
+            return true;
+        }));
+        assertThat(requestCount).hasValue(1);
     }
 
     @Test

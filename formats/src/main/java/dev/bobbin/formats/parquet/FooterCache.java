@@ -21,6 +21,19 @@ public final class FooterCache {
             .executor(Runnable::run)
             .build();
 
+    /** The footers that {@link #footers} may have evicted, but that a table still refers to. */
+    private final Cache<FileEntry, ParquetFooter> retainedFooters = Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
+    /** Like {@link #getFooter}, and finds the footer again for as long as the caller refers to it. */
+    public ParquetFooter getRetainedFooter(FileStorage storage, FileEntry entry) {
+        ParquetFooter footer = retainedFooters.getIfPresent(entry);
+        if (footer != null) {
+            return footer;
+        }
+        ParquetFooter loaded = getFooter(storage, entry);
+        return retainedFooters.get(entry, _ -> loaded);
+    }
+
     /** Returns the footer, and opens the file only if it is not cached. */
     public ParquetFooter getFooter(FileStorage storage, FileEntry entry) {
         return getFooter(storage, entry, 0);

@@ -1,5 +1,10 @@
 package dev.bobbin.spi.io;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.function.Function;
@@ -7,11 +12,37 @@ import java.util.stream.Gatherers;
 
 /** Overlaps the latencies of many small reads. */
 public final class ParallelLoader {
-    private static final int MAX_CONCURRENT_READS = 32;
+    public static final int MAX_CONCURRENT_READS = 32;
 
     private ParallelLoader() {}
 
-    /** Applies {@code loader} to each input on virtual threads, and returns the results in order. */
+    /**
+     * Like {@link #loadAll}, with up to {@code concurrency} calls at once. It throws the failure of the first input that has one. After a
+     * failure or an interrupt no further call starts, and an interrupt throws {@link CancellationException} without awaiting the others.
+     */
+    public static <I, R> List<R> loadCancellably(List<I> inputs, int concurrency, Function<I, R> loader) {
+        AtomicReferenceArray<CompletableFuture<R>> results = new AtomicReferenceArray<>(inputs.size());
+        AtomicInteger nextIndex = new AtomicInteger();
+        Runnable loadRemaining = () -> {
+            for (int index = nextIndex.getAndIncrement(); index < inputs.size(); index = nextIndex.getAndIncrement()) {
+                I input = inputs.get(index);
+                results.set(index, CompletableFuture.supplyAsync(() -> loader.apply(input), Runnable::run));
+                if (results.get(index).isCompletedExceptionally()) {
+                    nextIndex.set(inputs.size());
+                }
+            }
+        };
+        try {
+            var _ = BackgroundIo.awaitCancellably(CompletableFuture.allOf(Stream.generate(() -> BackgroundIo.run(loadRemaining))
+                    .limit(Math.min(concurrency, inputs.size()))
+                    .toArray(CompletableFuture<?>[]::new)));
+        } finally {
+            nextIndex.set(inputs.size());
+        }
+        return IntStream.range(0, inputs.size()).mapToObj(index -> BackgroundIo.await(results.get(index))).toList();
+    }
+
+    /** Applies {@code loader} to each input on virtual threads, and returns the results in order. No call outlives this method. */
     public static <I, R> List<R> loadAll(List<I> inputs, Function<I, R> loader) {
         int groupSize = Math.clamp(inputs.size() / (4 * MAX_CONCURRENT_READS), 1, 64);
         return Lists.partition(inputs, groupSize).stream()

@@ -1,5 +1,7 @@
 package dev.bobbin.spi.statistics;
 
+import dev.bobbin.spi.io.LoadLocks;
+import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -48,6 +50,7 @@ public final class TableSampler {
     private final long partsRowCount;
     private final Function<Column, ColumnSample> loader;
     private final Map<Column, ColumnSample> samples = new ConcurrentHashMap<>();
+    private final LoadLocks<Column> loadLocks = new LoadLocks<>();
 
     /** @param getPart called for a few evenly spaced indexes below {@code partCount} */
     public TableSampler(int partCount, IntFunction<Part> getPart) {
@@ -84,11 +87,13 @@ public final class TableSampler {
 
     public ColumnSample getSample(Column column) {
         ColumnSample sample = samples.get(column);
-        if (sample == null) {
-            sample = loader.apply(column);
-            samples.put(column, sample);
-        }
-        return sample;
+        return sample != null
+                ? sample
+                : loadLocks.callLocked(column, () -> {
+                    ColumnSample loaded = Objects.requireNonNullElseGet(samples.get(column), () -> loader.apply(column));
+                    samples.put(column, loaded);
+                    return loaded;
+                });
     }
 
     public Batch getRows(List<Column> columns) {

@@ -1,0 +1,185 @@
+package dev.bobbin.connectors.files;
+
+import dev.bobbin.spi.TableContents;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.formats.text.CsvRecords;
+import dev.bobbin.plan.node.TableHandle;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Optional;
+import com.google.common.collect.Iterables;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.filesystem.DirectoryFilter;
+import org.jspecify.annotations.Nullable;
+import dev.bobbin.spi.io.LoadLocks;
+import dev.bobbin.plan.stage.Split;
+import java.util.List;
+import java.util.Map;
+import dev.bobbin.formats.text.JsonRecords;
+import java.util.TreeMap;
+import java.util.Objects;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.formats.text.TextOptions;
+import dev.bobbin.core.error.BobbinException;
+import java.util.stream.Collectors;
+import dev.bobbin.filesystem.LocalFileVersions;
+import dev.bobbin.filesystem.FileStorage;
+import com.github.benmanes.caffeine.cache.Cache;
+/** Turns listings into tables, and keeps their schemas, samples and statistics for as long as a listing stays the same. It is thread-safe. */
+final class TableLoader {
+    private static final int MAX_CACHED_FILE_COUNT = 500_000;
+
+    /** The cache weight of a table's samples, where one file has weight 1. */
+    private static final int TABLE_WEIGHT = 2000;
+
+    /**
+     * @param directory relative to the root
+     * @param listingHostId see {@link TableDirectory}
+     */
+    record HandlePayload(
+            String directory,
+            FileKind kind,
+            TextOptions options,
+            boolean hasHiddenPath,
+            @Nullable String listingHostId) {}
+
+    record ListedTable(List<FileEntry> files, TableHandle handle, TableContents contents) {}
+
+    /** @param subset null for the whole table, of which only the latest version is cached */
+    private record CacheKey(TablePath path, @Nullable List<FileEntry> subset) {}
+
+    private final String name;
+    private final FileStorage storage;
+    private final String root;
+    private final LoadLocks<CacheKey> loadLocks = new LoadLocks<>();
+    private final @Nullable Boolean isShared;
+    private final ContentHashes hashes;
+    private final ParquetFormat parquet;
+    private final Cache<CacheKey, ListedTable> tables = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_FILE_COUNT)
+            .weigher((CacheKey _, ListedTable table) ->
+                    TABLE_WEIGHT + table.files().size())
+            .build();
+
+    TableLoader(String name, FileStorage storage, String root, FooterCache footers, @Nullable Boolean isShared) {
+        this.name = name;
+        this.storage = storage;
+        this.root = root;
+        this.isShared = isShared;
+        hashes = new ContentHashes(storage);
+        parquet = new ParquetFormat(storage, hashes, footers);
+    }
+
+    String getLocation(TablePath path) {
+        return root + "/" + path.directory();
+    }
+
+    /** Lists the data files, the declaration and the commit markers. */
+    List<FileEntry> listFiles(TablePath path, DirectoryFilter filter) {
+        String location = getLocation(path);
+        return storage.listFiles(
+                location,
+                fileName -> {
+                    TransactionalFormats.rejectMarker(fileName, location);
+                    return !FileStorage.isHidden(fileName)
+                            || fileName.equals(TextOptions.DECLARATION_FILE_NAME)
+                            || TransactionalFormats.isDatabricksMarker(fileName);
+                },
+                FileKind::isIgnoredName, filter);
+    }
+
+    Optional<FileEntry> findDeclaration(TablePath path, List<FileEntry> files) {
+        String location = getLocation(path) + "/" + TextOptions.DECLARATION_FILE_NAME;
+        return files.stream().filter(file -> file.location().equals(location)).findFirst();
+    }
+
+    /** Returns the table of a complete listing, or empty if that has no data file. */
+    Optional<ListedTable> loadTable(TablePath path, List<FileEntry> files) {
+        CacheKey key = new CacheKey(path, null);
+        return loadLocks.callLocked(key, () -> loadFiles(key, files));
+    }
+
+    BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
+        HandlePayload payload = RecordCodec.decode(table.payload(), HandlePayload.class);
+        return getFormat(payload.kind())
+                .openSplit(
+                        new TableDirectory(
+                                root + "/" + payload.directory(),
+                                payload.options(),
+                                payload.hasHiddenPath(),
+                                payload.listingHostId()),
+                        split,
+                        request);
+    }
+
+    private Optional<ListedTable> loadFiles(CacheKey key, List<FileEntry> files) {
+        ListedTable cached = tables.getIfPresent(key);
+        if (cached != null && cached.files().equals(files)) {
+            return Optional.of(cached);
+        }
+        TransactionalFormats.rejectStaleFiles(storage, files);
+TablePath path = key.path();
+String location = getLocation(path);
+        TableDeclaration declaration = findDeclaration(path, files)
+                .map(file -> TableDeclaration.read(storage, file))
+                .orElse(TableDeclaration.EMPTY);
+        Map<FileKind, List<FileEntry>> filesByKind = files.stream()
+                .filter(FileKind::isDataFile)
+                .collect(Collectors.groupingBy(
+                        file -> Objects.requireNonNullElse(declaration.format(), FileKind.of(file)),
+                        TreeMap::new,
+                        Collectors.toList()));
+        if (filesByKind.isEmpty()) {
+            return Optional.empty();
+        }
+        if (filesByKind.size() > 1) {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                    "Table %s.%s has files in different formats: %s. Set format in %s, or start the name of a file that holds no data with an underscore"
+                            .formatted(
+                                    path.schema(), path.table(),
+                                    filesByKind.values().stream()
+                                            .map(group -> group.getFirst().location())
+                                            .collect(Collectors.joining(" and ")),
+                                    TextOptions.DECLARATION_FILE_NAME));
+        }
+        Map.Entry<FileKind, List<FileEntry>> data = Iterables.getOnlyElement(filesByKind.entrySet());
+        UnreadableFiles unreadableFiles = new UnreadableFiles();
+        String listingHostId = mayHaveCopies(location) ? LocalFileVersions.HOST_ID : null;
+        TableContents contents = getFormat(data.getKey())
+                .loadContents(
+                        new TableDirectory(location, declaration.textOptions(), false, listingHostId),
+                        declaration,
+                        data.getValue(),
+                        unreadableFiles);
+        byte[] payload = RecordCodec.encode(new HandlePayload(
+path.directory(),
+                data.getKey(),
+                declaration.textOptions(),
+                !contents.getHiddenColumns().isEmpty(),
+                listingHostId));
+        ListedTable loaded = new ListedTable(files, new TableHandle(name, path.schema(), path.table(), payload), contents);
+        if (!unreadableFiles.hasTransientFailure()) {
+            tables.put(key, loaded);
+        }
+        return Optional.of(loaded);
+    }
+
+    private boolean mayHaveCopies(String location) {
+        return LocalStorage.findPath(location)
+                .filter(path -> !(isShared == null ? LocalFileVersions.isOnNetworkFileSystem(path) : isShared))
+                .isPresent();
+    }
+
+    private TableFormat getFormat(FileKind kind) {
+        return switch (kind) {
+            case PARQUET -> parquet;
+            case CSV -> new TextFormat(storage, hashes, CsvRecords::new);
+            case JSON_LINES -> new TextFormat(storage, hashes, (file, _, range) -> new JsonRecords(file, range));
+        };
+    }
+
+}

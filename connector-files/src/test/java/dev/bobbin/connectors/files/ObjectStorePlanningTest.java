@@ -1,0 +1,116 @@
+package dev.bobbin.connectors.files;
+
+import dev.bobbin.spi.TableContents;
+import java.util.concurrent.CountDownLatch;
+import java.io.IOException;
+import dev.bobbin.spi.io.ParallelLoader;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Timeout;
+import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.Table;
+import dev.bobbin.testkit.Scans;
+import dev.bobbin.core.config.Configuration;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import dev.bobbin.spi.Catalog;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
+import dev.bobbin.testing.objectstore.SlowObjectStore;
+import org.junit.jupiter.api.BeforeAll;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.StoredTable;
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.FutureTask;
+import dev.bobbin.testing.objectstore.StoreRequest;
+import dev.bobbin.testing.objectstore.StoreFault;
+import dev.bobbin.testkit.DuckDb;
+
+/** Counts the requests that planning sends to an object store. */
+@Timeout(300)
+class ObjectStorePlanningTest {
+    @TempDir
+    static Path root;
+
+    private static final int FILE_COUNT = 1200;
+
+    @BeforeAll
+    static void writeTable() throws IOException {
+        System.setProperty("aws.disableEc2Metadata", "true");
+        System.setProperty("aws.accessKeyId", "test");
+        System.setProperty("aws.secretAccessKey", "test-secret");
+        Path first = root.resolve("lake/s/t/first.parquet");
+        DuckDb.writeParquet(first, "SELECT 1 AS id", "");
+        List<String> directories = List.of("a", "a-b", "a/b", "a b/c");
+        for (int index = 1; index < FILE_COUNT; index++) {
+            Path directory = first.resolveSibling(index < 1100 ? "a/large" : directories.get(index % directories.size()));
+            Files.copy(first, Files.createDirectories(directory).resolve(index + ".parquet"));
+        }
+        Files.copy(first, Files.createDirectories(first.resolveSibling("_temporary")).resolve("hidden.parquet"));
+    }
+
+    @Test
+    void dividedListingHasTheFilesOfALocalOne() throws IOException {
+        try (SlowObjectStore store = new SlowObjectStore(root, 0, Duration.ZERO, 0)) {
+            Table remote = Scans.getTable(connect(store), "s", "t");
+            Table local = Scans.getTable(Scans.createFilesCatalog(root.resolve("lake")), "s", "t");
+
+            assertThat(listPaths(remote)).hasSize(FILE_COUNT).isEqualTo(listPaths(local));
+        }
+    }
+
+    @Test
+    void concurrentQueriesShareOneLoad() throws IOException {
+        try (SlowObjectStore store = new SlowObjectStore(root, 0, Duration.ZERO, 0)) {
+            Catalog catalog = connect(store);
+
+            List<TableContents> tables = ParallelLoader.loadAll(List.of(1, 2, 3, 4), _ -> ((StoredTable) Scans.getTable(catalog, "s", "t")).contents());
+
+            assertThat(tables).containsOnly(tables.getFirst());
+            assertThat(tables.getFirst().getRowCount()).isEqualTo(FILE_COUNT);
+        }
+    }
+
+    @Test
+    void interruptEndsALoadWhoseRequestsHang() throws IOException, InterruptedException {
+        try (SlowObjectStore store = new SlowObjectStore(root, 0, Duration.ZERO, 0)) {
+            CountDownLatch requested = new CountDownLatch(1);
+            CompletableFuture<StoreFault> response = new CompletableFuture<>();
+            store.setFaultSelector(request -> {
+                if (request.getKind() != StoreRequest.Kind.GET) {
+                    return StoreFault.NONE;
+                }
+                requested.countDown();
+                return response.join();
+            });
+            Catalog catalog = connect(store);
+            FutureTask<Table> load = new FutureTask<>(() -> Scans.getTable(catalog, "s", "t"));
+            Thread planner = Thread.ofPlatform().start(load);
+            requested.await();
+            planner.interrupt();
+            planner.join();
+            response.complete(StoreFault.NONE);
+
+            assertThat(load.exceptionNow()).isInstanceOf(CancellationException.class);
+            assertThat(Scans.getTable(catalog, "s", "t").getRowCount()).isEqualTo(FILE_COUNT);
+        }
+    }
+
+    private static List<String> listPaths(Table table) {
+        return table.listSplits(List.of(), Expression.TRUE).stream()
+                .map(split -> RecordCodec.decode(split.payload(), ParquetFormat.RowGroupSplit.class).file().path())
+                .toList();
+    }
+
+    private static Catalog connect(SlowObjectStore store) {
+        return CatalogLoader.load(Configuration.of(Map.of(
+                        "catalog.files.type", "files",
+                        "catalog.files.location", "s3://lake",
+                        "catalog.files.s3.endpoint", store.getEndpoint().toString())))
+                .getCatalog("files");
+    }
+}

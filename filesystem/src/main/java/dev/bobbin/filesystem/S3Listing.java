@@ -1,0 +1,146 @@
+package dev.bobbin.filesystem;
+
+import software.amazon.awssdk.core.exception.SdkException;
+import java.util.stream.Stream;
+import dev.bobbin.spi.io.ParallelLoader;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import java.util.List;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import software.amazon.awssdk.services.s3.S3Client;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * Lists one directory of a bucket. A large one is divided by prefix, not by key range, because some compatible servers do not sort keys
+ * by their bytes. Paths are relative to the directory, and those of subdirectories end in a slash.
+ */
+final class S3Listing implements AutoCloseable {
+    private static final int MAX_CONCURRENT_REQUEST_COUNT = 64;
+
+    /** If one page spans more subdirectories, a request for each of them would gain little over the remaining pages. */
+    private static final int MAX_DIRECTORIES_PER_PAGE = 32;
+
+    private record Subtree(String path, DirectoryFilter.Match match) {}
+
+    private record Contents(List<FileEntry> files, List<String> unlistedPaths) {}
+
+    private final Supplier<S3Client> client;
+    private final String directory;
+    private final S3Storage.ObjectName root;
+    private volatile boolean isClosed;
+
+    S3Listing(Supplier<S3Client> client, String directory) {
+        this.client = client;
+        this.directory = directory;
+        root = S3Storage.ObjectName.parse(directory + "/");
+    }
+
+    List<String> listDirectories() {
+        return listSubtree(new Subtree("", DirectoryFilter.Match.SOME)).unlistedPaths().stream()
+                .map(path -> path.substring(0, path.length() - 1))
+                .filter(name -> !name.isEmpty())
+                .sorted()
+                .toList();
+    }
+
+    List<FileEntry> listFiles(Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+        Predicate<String> includesPath = path -> Splitter.on('/').omitEmptyStrings().splitToStream(path).allMatch(includesName);
+        List<FileEntry> files = new ArrayList<>();
+        for (List<String> paths = List.of(""); !paths.isEmpty(); ) {
+            List<Subtree> subtrees = paths.stream()
+                    .filter(includesPath)
+                    .map(path -> new Subtree(path, filter.matchDirectory(path)))
+                    .filter(subtree -> subtree.match() != DirectoryFilter.Match.NONE)
+                    .toList();
+            List<Contents> level = ParallelLoader.loadCancellably(subtrees, MAX_CONCURRENT_REQUEST_COUNT, subtree -> {
+                Contents contents = listSubtree(subtree);
+                contents.files().removeIf(file -> !includesPath.test(file.location().substring(directory.length() + 1))
+                        || ignoresFileName.test(file.location().substring(file.location().lastIndexOf('/') + 1)));
+                return contents;
+            });
+            level.forEach(contents -> files.addAll(contents.files()));
+            paths = level.stream().flatMap(contents -> contents.unlistedPaths().stream()).distinct().toList();
+        }
+        files.sort(Comparator.comparing(FileEntry::location));
+        return files;
+    }
+
+    private Contents listSubtree(Subtree subtree) {
+        Contents contents = new Contents(new ArrayList<>(), new ArrayList<>());
+        try {
+            if (subtree.match() == DirectoryFilter.Match.ALL) {
+                Iterator<ListObjectsV2Response> pages = listPages(subtree.path(), null).iterator();
+                ListObjectsV2Response first = pages.next();
+                if (!shouldDivide(subtree, first)) {
+                    addPage(first, contents);
+                    pages.forEachRemaining(page -> addPage(page, contents));
+                    return contents;
+                }
+            }
+            listPages(subtree.path(), "/").forEach(page -> addPage(page, contents));
+            // Some servers report the marker object of a directory as its own subdirectory.
+            contents.unlistedPaths().removeIf(subtree.path()::equals);
+            return contents;
+        } catch (SdkException e) {
+            throw FileStorage.createError("list", directory, e);
+        }
+    }
+
+    private boolean shouldDivide(Subtree subtree, ListObjectsV2Response firstPage) {
+        int start = root.key().length() + subtree.path().length();
+        long directoryCount = firstPage.contents().stream()
+                .map(object -> object.key().substring(0, object.key().indexOf('/', start) + 1))
+                .filter(prefix -> !prefix.isEmpty())
+                .distinct()
+                .count();
+        return Boolean.TRUE.equals(firstPage.isTruncated()) && directoryCount > 0 && directoryCount <= MAX_DIRECTORIES_PER_PAGE;
+    }
+
+    private void addPage(ListObjectsV2Response page, Contents contents) {
+        if (isClosed) {
+            throw new CancellationException("The listing of %s was abandoned".formatted(directory));
+        }
+        int start = root.key().length();
+        for (S3Object object : page.contents()) {
+            if (!object.key().endsWith("/")) {
+                contents.files().add(new FileEntry(directory + "/" + object.key().substring(start), object.size(), object.eTag()));
+            }
+        }
+        page.commonPrefixes().forEach(common -> contents.unlistedPaths().add(common.prefix().substring(start)));
+    }
+
+    /** Stops the requests that a canceled {@link #listFiles} has left running. */
+    @Override
+    public void close() {
+        isClosed = true;
+    }
+
+    /** The SDK ends a listing at any page without a continuation token, and parses an empty or foreign document as an empty page. */
+    Stream<ListObjectsV2Response> listPages(String path, @Nullable String delimiter) {
+        return client
+                .get()
+                .listObjectsV2Paginator(request ->
+                        request.bucket(root.bucket()).prefix(root.key() + path).delimiter(delimiter))
+                .stream()
+                .map(S3Listing::checkPage);
+    }
+
+    private static ListObjectsV2Response checkPage(ListObjectsV2Response page) {
+        if (page.isTruncated() == null && page.name() == null) {
+            throw SdkException.create("The response to ListObjectsV2 has neither IsTruncated nor Name", null);
+        }
+        if (Boolean.TRUE.equals(page.isTruncated()) && Strings.isNullOrEmpty(page.nextContinuationToken())) {
+            throw SdkException.create(
+                    "The response to ListObjectsV2 is truncated but has no NextContinuationToken", null);
+        }
+        return page;
+    }
+
+}

@@ -1,0 +1,35 @@
+package dev.bobbin.spi.io;
+
+import java.util.function.Supplier;
+import java.util.Optional;
+/** A planning job's right to use a CPU, which another job gets while this one waits for a catalog or for storage. */
+public abstract class PlanningSlot {
+    private static final ScopedValue<Optional<PlanningSlot>> CURRENT = ScopedValue.newInstance();
+
+    /** Runs {@code request} on the current thread, without the slot that the thread may hold. */
+    public static <T> T callBlocking(Supplier<T> request) {
+        Optional<PlanningSlot> slot = CURRENT.orElse(Optional.empty());
+        slot.ifPresent(PlanningSlot::beginWait);
+        try {
+            return ScopedValue.where(CURRENT, Optional.empty()).call(request::get);
+        } finally {
+            slot.ifPresent(PlanningSlot::endWait);
+        }
+    }
+
+    /** Returns {@code job} with the current thread's slot, for another thread that this one waits for. */
+    public static <T> Supplier<T> inheritSlot(Supplier<T> job) {
+        Optional<PlanningSlot> slot = CURRENT.orElse(Optional.empty());
+        return () -> ScopedValue.where(CURRENT, slot).call(job::get);
+    }
+
+    /** Runs {@code job} on the current thread, with this slot. */
+    public final <T> T runJob(Supplier<T> job) {
+        return ScopedValue.where(CURRENT, Optional.of(this)).call(job::get);
+    }
+
+    protected abstract void beginWait();
+
+    /** Blocks until the job has a slot again, or its thread is interrupted. */
+    protected abstract void endWait();
+}
