@@ -1,5 +1,6 @@
 package dev.bobbin.planner;
 
+import dev.bobbin.spi.CachedSchemas;
 import dev.bobbin.spi.io.PlanningSlot;
 import com.google.common.base.Throwables;
 import dev.bobbin.core.error.BobbinException;
@@ -53,7 +54,7 @@ public final class Planner {
     public PlannedStatement plan(String sql, Session session) {
         Duration timeout = SessionProperties.getValue(session, SessionProperties.QUERY_MAX_PLANNING_TIME);
         Future<PlannedStatement> result = PlanningThreads.submit(
-                PlanningSlot.inheritSlot(() -> new StatementPlanner(new Metadata(catalogs, accessRules.get(), session), session).planText(sql)));
+                PlanningSlot.inheritSlot(() -> CachedSchemas.callWithRetry(() -> new StatementPlanner(new Metadata(catalogs, accessRules.get(), session), session).planText(sql))));
         try {
             return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException e) {

@@ -62,6 +62,11 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     }
 
     @Override
+    public Optional<Table> applyLimit(Pushdown.RowLimit limit) {
+        return contents.applyLimit(limit).map(limited -> new StoredTable(handle.withPushdown(limit), limited, session));
+    }
+
+    @Override
     public SplitSource openSplitSource(List<Column> columns, Expression filter) {
         return contents.openSplitSource(session, columns, filter);
     }

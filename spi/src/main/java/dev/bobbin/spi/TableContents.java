@@ -13,6 +13,11 @@ public interface TableContents extends TableDescription {
     /** @param session that in which {@code filter} is evaluated on partition values */
     SplitSource openSplitSource(Session session, List<Column> columns, Expression filter);
 
+    /** See {@link Table#applyLimit}. */
+    default Optional<TableContents> applyLimit(Pushdown.RowLimit limit) {
+        return Optional.empty();
+    }
+
     /** See {@link Table#applyFilter}. */
     default Optional<FilterResult<TableContents>> applyFilter(Session session, Pushdown.Selection filter) {
         return Optional.empty();

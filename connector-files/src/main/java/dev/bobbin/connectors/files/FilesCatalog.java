@@ -55,6 +55,7 @@ public final class FilesCatalog implements Catalog {
     private final String root;
     private final MountChecks mountChecks;
     private final TableLoader loader;
+private final SchemaIndexer indexer;
 
     /** The directories that table names had most recently. */
     private final Cache<List<String>, String> recentDirectories = Caffeine.newBuilder().maximumSize(MAX_RECENT_DIRECTORY_COUNT).build();
@@ -69,11 +70,12 @@ public final class FilesCatalog implements Catalog {
             String root,
             FooterCache footers,
             MountChecks mountChecks,
-            @Nullable Boolean isShared) {
+            @Nullable Boolean isShared, SchemaIndexSettings indexSettings) {
         this.mountChecks = mountChecks;
         this.storage = storage;
         this.root = root;
         loader = new TableLoader(name, storage, root, footers, isShared);
+indexer = new SchemaIndexer(loader, storage, indexSettings);
     }
 
     @Override
@@ -94,6 +96,11 @@ public final class FilesCatalog implements Catalog {
     }
 
     @Override
+    public Optional<TableDefinition> findTableDefinition(Session session, String schema, String table) {
+        return PlanningSlot.callBlocking(() -> createDefinitionReader(session, schema).apply(table));
+    }
+
+    @Override
     public Function<String, Optional<TableDefinition>> createDefinitionReader(Session session, String schema) {
         return findSchemaDirectory(schema)
                 .<Function<String, Optional<TableDefinition>>>map(parent -> {
@@ -101,7 +108,7 @@ public final class FilesCatalog implements Catalog {
                     ListMultimap<String, String> directoriesByName = Multimaps.index(
                             listTableDirectories(location), directory -> directory.toLowerCase(Locale.ROOT));
                     return table -> findDirectory(location, directoriesByName.get(table), table)
-                            .flatMap(child -> loadTable(session, new TablePath(schema, table, parent + "/" + child))).map(found -> TableDefinition.ofColumns(found.getColumns()));
+                            .flatMap(child -> indexer.openCurrentTable(session, new TablePath(schema, table, parent + "/" + child))).map(found -> TableDefinition.ofColumns(found.getColumns()));
                 })
                 .orElse(_ -> Optional.empty());
     }
@@ -127,7 +134,7 @@ public final class FilesCatalog implements Catalog {
         Optional<String> directory;
         if (recent != null && RoutingStorage.getReadLatency(root) == ReadLatency.NETWORK) {
             CompletableFuture<Optional<String>> resolved = BackgroundIo.supply(() -> resolveDirectory(schema, table));
-            CompletableFuture<Optional<Table>> loaded = CompletableFuture.supplyAsync(() -> loadTable(session, new TablePath(schema, table, recent)), Runnable::run);
+            CompletableFuture<Optional<Table>> loaded = CompletableFuture.supplyAsync(() -> indexer.openTable(session, new TablePath(schema, table, recent)), Runnable::run);
             directory = BackgroundIo.awaitCancellably(resolved);
             if (directory.equals(Optional.of(recent))) {
                 return BackgroundIo.await(loaded);
@@ -137,12 +144,7 @@ public final class FilesCatalog implements Catalog {
             directory = resolveDirectory(schema, table);
         }
         directory.ifPresent(found -> recentDirectories.put(List.of(schema, table), found));
-        return directory.flatMap(found -> loadTable(session, new TablePath(schema, table, found)));
-    }
-
-    private Optional<Table> loadTable(Session session, TablePath path) {
-        return loader.loadTable(path, loader.listFiles(path, DirectoryFilter.INCLUDE_ALL))
-                .map(loaded -> new StoredTable(loaded.handle(), loaded.contents(), session));
+        return directory.flatMap(found -> indexer.openTable(session, new TablePath(schema, table, found)));
     }
 
     private List<String> listSchemaDirectories() {

@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.files;
 
+import java.time.Duration;
+import com.google.common.base.CharMatcher;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.filesystem.StorageConfig;
 import dev.bobbin.formats.parquet.FooterCache;
@@ -19,6 +21,15 @@ public final class FilesConnector implements Connector {
             null,
             "Whether all nodes see the same local files of a files catalog. Otherwise each worker hashes a file before its first scan. Without this key, true on NFS, Lustre, CephFS and GPFS, and with `up`.");
 
+    public static final ConfigKey<String> SCHEMA_INDEX_LOCATION = ConfigKey.ofString(
+            "catalog.<name>.schema-index.location",
+            null,
+            "An absolute directory or s3://bucket/prefix, writable by all coordinators, for the schema indexes of a files catalog's large Parquet tables. Without it, a coordinator reads their footers again after a restart or a failover. `up` sets it.");
+    public static final ConfigKey<Duration> SCHEMA_INDEX_MAX_AGE = ConfigKey.ofDuration(
+            "catalog.<name>.schema-index.max-age",
+            "10m",
+            "How long a query on a Parquet table of 10,000 files or more may ignore schema changes in the directories that it does not read. With 0s, every query lists the whole table.");
+
     @Override
     public List<String> getCatalogTypes() {
         return List.of("files");
@@ -26,7 +37,7 @@ public final class FilesConnector implements Connector {
 
     @Override
     public List<ConfigKey<?>> getConfigKeys() {
-        return Stream.concat(StorageConfig.KEYS.stream(), Stream.of(SHARED_FILE_SYSTEM))
+        return Stream.concat(StorageConfig.KEYS.stream(), Stream.of(SHARED_FILE_SYSTEM, SCHEMA_INDEX_LOCATION, SCHEMA_INDEX_MAX_AGE))
                 .toList();
     }
 
@@ -42,6 +53,6 @@ public final class FilesConnector implements Connector {
                                 StorageConfig.getRoot(config),
                                 footers,
                                 context.getMountChecks(),
-                                config.findValue(SHARED_FILE_SYSTEM).orElse(null))));
+                                config.findValue(SHARED_FILE_SYSTEM).orElse(null), new SchemaIndexSettings(config.findValue(SCHEMA_INDEX_LOCATION).map(CharMatcher.is('/')::trimTrailingFrom).orElse(null), config.getValue(SCHEMA_INDEX_MAX_AGE)))));
     }
 }

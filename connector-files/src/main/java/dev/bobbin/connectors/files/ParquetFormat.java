@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.files;
 
+import com.google.common.collect.Streams;
 import dev.bobbin.filesystem.RoutingStorage;
 import dev.bobbin.spi.ReadLatency;
 import com.google.common.collect.LinkedHashMultiset;
@@ -70,17 +71,16 @@ final class ParquetFormat implements TableFormat {
         SchemaUnion schema = new SchemaUnion(declaration);
         Set<String> inspectedColumns = Sets.difference(
                 findVaryingColumns(parquetFiles), declaration.columns().keySet());
-        Iterator<BitSet> emptyLeaves = ParallelLoader.loadCancellably(
+        List<BitSet> emptyLeaves = ParallelLoader.loadCancellably(
  parquetFiles, ParallelLoader.MAX_CONCURRENT_READS,
-                        file -> EmptyLeaves.findIndexes(storage, file.entry(), file.footer(), inspectedColumns))
-                .iterator();
-        parquetFiles.forEach(file -> schema.addFile(file.entry(), file.footer(), emptyLeaves.next()));
+                        file -> EmptyLeaves.findIndexes(storage, file.entry(), file.footer(), inspectedColumns));
+        Streams.forEachPair(parquetFiles.stream(), emptyLeaves.stream(), (file, leaves) -> schema.addFile(file.entry(), file.footer(), leaves));
         List<Column> columns = schema.getColumns(Lists.transform(files, directory::getPartition));
         TableDirectory table = directory.withHiddenColumns(columns);
         List<ParquetFile> tableFiles = parquetFiles.stream()
                 .map(file -> new ParquetFile(file.entry(), table.getPartition(file.entry()), file.footer()))
                 .toList();
-        return new ParquetTable(storage, table, columns, schema, tableFiles, unreadableFiles);
+        return new ParquetTable(storage, table, columns, schema, SchemaSources.selectFrom(parquetFiles, emptyLeaves, inspectedColumns), tableFiles, unreadableFiles);
     }
 
     /** Returns the columns that some file lacks, or has with another type. */

@@ -1,5 +1,8 @@
 package dev.bobbin.connectors.files;
 
+import dev.bobbin.filesystem.FileEntry;
+import java.util.Set;
+import java.util.stream.IntStream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.bobbin.connectors.files.ParquetFormat.ParquetFile;
@@ -52,6 +55,7 @@ final class ParquetTable extends CountedTable implements TableContents {
     private final FileStorage storage;
     private final TableDirectory directory;
     private final SchemaUnion schema;
+private final SchemaSources sources;
     private final UnreadableFiles unreadableFiles;
     private final List<ParquetFile> files;
 
@@ -67,10 +71,10 @@ final class ParquetTable extends CountedTable implements TableContents {
             FileStorage storage,
             TableDirectory directory,
             List<Column> columns,
-            SchemaUnion schema,
+            SchemaUnion schema, SchemaSources sources,
             List<ParquetFile> files,
             UnreadableFiles unreadableFiles) {
-        this(storage, directory, columns, schema, files, unreadableFiles, null);
+        this(storage, directory, columns, schema, sources, files, unreadableFiles, null);
     }
 
     /** @param parent the table from which {@code files} were selected */
@@ -78,7 +82,7 @@ final class ParquetTable extends CountedTable implements TableContents {
             FileStorage storage,
             TableDirectory directory,
             List<Column> columns,
-            SchemaUnion schema,
+            SchemaUnion schema, SchemaSources sources,
             List<ParquetFile> files,
             UnreadableFiles unreadableFiles,
             @Nullable ParquetTable parent) {
@@ -94,6 +98,7 @@ final class ParquetTable extends CountedTable implements TableContents {
         this.directory = directory;
         this.files = files;
         this.schema = schema;
+this.sources = sources;
         this.unreadableFiles = unreadableFiles;
         this.storage = storage;
         TableSampler ownSampler =
@@ -142,13 +147,33 @@ final class ParquetTable extends CountedTable implements TableContents {
                 storage,
                 directory,
                 columns,
-                schema,
+schema, sources,
                 indexes.stream().mapToObj(files::get).toList(),
                 unreadableFiles,
                 this);
     }
 
-    private boolean isPathColumn(Column column) {
+    /** Returns the table of those files that are among {@code entries}, with the same columns. */
+    ParquetTable retainFiles(Set<FileEntry> entries) {
+        BitSet selected = new BitSet();
+        IntStream.range(0, files.size()).filter(index -> entries.contains(files.get(index).entry())).forEach(selected::set);
+        return selections.get(selected, this::selectFiles);
+    }
+
+    PartitionPath getPartition(FileEntry entry) {
+        return directory.getPartition(entry);
+    }
+
+    SchemaSources getSchemaSources() {
+        return sources;
+    }
+
+    boolean hasTransientFailure() {
+        return unreadableFiles.hasTransientFailure();
+    }
+
+    /** Returns whether no file stores {@code column}. */
+    boolean isPathColumn(Column column) {
         return files.stream()
                 .allMatch(
                         file -> file.footer().schema().findField(column.name()).isEmpty());

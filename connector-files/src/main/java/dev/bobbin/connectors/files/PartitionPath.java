@@ -80,6 +80,13 @@ record PartitionPath(Map<String, Optional<String>> values, Set<String> ambiguous
         return types;
     }
 
+    /** Returns the keys with the types of this path's values alone, which are {@code unknown} for NULL. */
+    List<Column> inferOwnTypes() {
+        return values.entrySet().stream()
+                .map(entry -> new Column(entry.getKey(), entry.getValue().map(text -> TypeInference.inferType(List.of(text))).orElse(SimpleType.UNKNOWN)))
+                .toList();
+    }
+
     /** Adds {@link HiddenColumns#PATH}, which is constant in a file and prunes files as a partition key does. */
     PartitionPath withLocation(FileEntry file) {
         Map<String, Optional<String>> extended = new LinkedHashMap<>(values);

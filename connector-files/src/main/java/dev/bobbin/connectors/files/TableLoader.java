@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.files;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.spi.ScanRequest;
@@ -102,6 +104,32 @@ final class TableLoader {
         return loadLocks.callLocked(key, () -> loadFiles(key, files));
     }
 
+    /** Returns the table of the files in either list. */
+    Optional<ListedTable> loadSubset(TablePath path, List<FileEntry> first, List<FileEntry> second) {
+        List<FileEntry> files = mergeFiles(first, second);
+        CacheKey key = new CacheKey(path, files);
+        return loadLocks.callLocked(key, () -> loadFiles(key, files));
+    }
+
+    /** Like {@link #loadSubset}, but does not retain the table. */
+    Optional<ListedTable> loadChunk(TablePath path, List<FileEntry> first, List<FileEntry> second) {
+        return readTable(path, mergeFiles(first, second), new UnreadableFiles());
+    }
+
+    private static List<FileEntry> mergeFiles(List<FileEntry> first, List<FileEntry> second) {
+        return Stream.concat(first.stream(), second.stream()).distinct().sorted(Comparator.comparing(FileEntry::location)).toList();
+    }
+
+    /** Returns whether all data files of a complete listing are Parquet. Fails if one of them is uncommitted or replaced. */
+    boolean checkParquetListing(TablePath path, List<FileEntry> files) {
+        FileKind declared = findDeclaration(path, files).map(file -> TableDeclaration.read(storage, file).format()).orElse(null);
+        boolean isParquet = files.stream().filter(FileKind::isDataFile).allMatch(file -> Objects.requireNonNullElseGet(declared, () -> FileKind.of(file)) == FileKind.PARQUET);
+        if (isParquet) {
+            TransactionalFormats.rejectStaleFiles(storage, files);
+        }
+        return isParquet;
+    }
+
     BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
         HandlePayload payload = RecordCodec.decode(table.payload(), HandlePayload.class);
         return getFormat(payload.kind())
@@ -120,8 +148,16 @@ final class TableLoader {
         if (cached != null && cached.files().equals(files)) {
             return Optional.of(cached);
         }
+        UnreadableFiles unreadableFiles = new UnreadableFiles();
+        Optional<ListedTable> loaded = readTable(key.path(), files, unreadableFiles);
+        if (loaded.isPresent() && !unreadableFiles.hasTransientFailure()) {
+            tables.put(key, loaded.get());
+        }
+        return loaded;
+    }
+
+    private Optional<ListedTable> readTable(TablePath path, List<FileEntry> files, UnreadableFiles unreadableFiles) {
         TransactionalFormats.rejectStaleFiles(storage, files);
-TablePath path = key.path();
 String location = getLocation(path);
         TableDeclaration declaration = findDeclaration(path, files)
                 .map(file -> TableDeclaration.read(storage, file))
@@ -147,7 +183,6 @@ String location = getLocation(path);
                                     TextOptions.DECLARATION_FILE_NAME));
         }
         Map.Entry<FileKind, List<FileEntry>> data = Iterables.getOnlyElement(filesByKind.entrySet());
-        UnreadableFiles unreadableFiles = new UnreadableFiles();
         String listingHostId = mayHaveCopies(location) ? LocalFileVersions.HOST_ID : null;
         TableContents contents = getFormat(data.getKey())
                 .loadContents(
@@ -161,11 +196,7 @@ path.directory(),
                 declaration.textOptions(),
                 !contents.getHiddenColumns().isEmpty(),
                 listingHostId));
-        ListedTable loaded = new ListedTable(files, new TableHandle(name, path.schema(), path.table(), payload), contents);
-        if (!unreadableFiles.hasTransientFailure()) {
-            tables.put(key, loaded);
-        }
-        return Optional.of(loaded);
+        return Optional.of(new ListedTable(files, new TableHandle(name, path.schema(), path.table(), payload), contents));
     }
 
     private boolean mayHaveCopies(String location) {
