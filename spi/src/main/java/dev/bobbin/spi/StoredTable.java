@@ -56,7 +56,7 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     public Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
         return contents.applyFilter(session, filter).map(result -> {
             TableHandle filtered =
-                    handle.withPushdown(new Pushdown.Selection(filter.columns(), result.appliedFilter()));
+                    handle.withPushdown(result.appliedFilter().equals(Expression.TRUE) ? filter : new Pushdown.Selection(filter.columns(), result.appliedFilter()));
             return new FilterResult<>(new StoredTable(filtered, result.table(), session), result.appliedFilter());
         });
     }

@@ -30,6 +30,8 @@ import org.apache.iceberg.io.SeekableInputStream;
 
 /** Lets the Iceberg library read and write metadata through a {@link FileStorage}. */
 public final class StorageFileIo implements FileIO {
+    public static final long MANIFEST_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
     private final transient FileStorage storage;
     private final transient java.util.Queue<String> createdLocations = new ConcurrentLinkedQueue<>();
 
@@ -52,7 +54,7 @@ public final class StorageFileIo implements FileIO {
                         CatalogProperties.IO_MANIFEST_CACHE_ENABLED,
                         "true",
                         CatalogProperties.IO_MANIFEST_CACHE_MAX_TOTAL_BYTES,
-                        String.valueOf(Runtime.getRuntime().maxMemory() / 32)));
+                        String.valueOf(MANIFEST_CACHE_BYTES)));
     }
 
     @Override

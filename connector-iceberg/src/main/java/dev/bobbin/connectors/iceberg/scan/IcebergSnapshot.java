@@ -1,5 +1,11 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.bobbin.plan.node.Pushdown;
+import dev.bobbin.spi.FilterResult;
+import dev.bobbin.spi.io.PlanningSlot;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -88,7 +94,20 @@ public final class IcebergSnapshot implements TableContents {
     /** Enough files to amortize a parallel task for each column (journal/iceberg-commits.md). */
     private static final int FILES_PER_BATCH = 1024;
 
+    /** A smaller snapshot keeps one summary and one sample for all of its queries. */
+    private static final int MIN_PRUNED_FILE_COUNT = 10_000;
+
+    private static final int MAX_CACHED_FILE_COUNT = 200_000;
+
+    /** The cache weight of a selection's samples, where one file has weight 1. */
+    private static final int SELECTION_WEIGHT = 2000;
+
     private final String name;
+    private final @Nullable ManifestSelection selection;
+    private final Cache<ManifestSelection, IcebergSnapshot> selections = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_FILE_COUNT)
+            .weigher((ManifestSelection key, IcebergSnapshot _) -> Ints.saturatedCast(SELECTION_WEIGHT + key.countFiles()))
+            .build();
     private final TableMetadata metadata;
     private final SnapshotDescriptor descriptor;
     private final Schema schema;
@@ -111,6 +130,12 @@ public final class IcebergSnapshot implements TableContents {
             FooterCache footers,
             CatalogCalls calls,
             Predicate<String> includesFile) {
+        this(name, metadata, descriptor, reader, storage, footers, calls, includesFile, reader.createScanner(descriptor), null);
+    }
+
+    /** @param selection null for all data manifests */
+    private IcebergSnapshot(String name, TableMetadata metadata, SnapshotDescriptor descriptor, SplitReader reader, FileStorage storage, FooterCache footers, CatalogCalls calls, Predicate<String> includesFile, ManifestScanner manifests, @Nullable ManifestSelection selection) {
+        this.selection = selection;
         this.includesFile = includesFile;
         this.name = name;
         this.metadata = metadata;
@@ -121,7 +146,7 @@ public final class IcebergSnapshot implements TableContents {
         this.footers = footers;
         this.calls = calls;
         columns = IcebergTypes.toColumns(schema.asStruct());
-        manifests = reader.createScanner(descriptor);
+        this.manifests = manifests;
         summary = Suppliers.memoize(this::summarizeManifests);
     }
 
@@ -142,6 +167,40 @@ public final class IcebergSnapshot implements TableContents {
 
     public IcebergSnapshot retainFiles(Set<String> locations) {
         return new IcebergSnapshot(name, metadata, descriptor, reader, storage, footers, calls, locations::contains);
+    }
+
+    @Override
+    public Optional<FilterResult<TableContents>> applyFilter(Session session, Pushdown.Selection filter) {
+        return isLarge() ? pruneManifests(session, filter).map(pruned -> new FilterResult<>(pruned, Expression.TRUE)) : Optional.empty();
+    }
+
+    @Override
+    public Optional<TableContents> applyLimit(Pushdown.RowLimit limit) {
+        return isLarge() ? limitManifests(limit) : Optional.empty();
+    }
+
+    private boolean isLarge() {
+        return selection == null && readManifests(manifests::listManifests).countFiles() >= MIN_PRUNED_FILE_COUNT;
+    }
+
+    Optional<TableContents> pruneManifests(Session session, Pushdown.Selection filter) {
+        var translated = new IcebergFilters(schema.asStruct(), filter.columns(), ZoneId.of(session.timeZone())).translateFilter(filter.predicate());
+        return retainManifests(readManifests(() -> manifests.selectManifests(translated)));
+    }
+
+    Optional<TableContents> limitManifests(Pushdown.RowLimit limit) {
+        return readManifests(manifests::hasDeleteManifests) ? Optional.empty() : retainManifests(manifests.listManifests().retainFirstRows(limit.rowCount()));
+    }
+
+    /** Returns empty if {@code retained} has most of the files, since the summary of the whole snapshot also serves other queries. */
+    private Optional<TableContents> retainManifests(ManifestSelection retained) {
+        return retained.countFiles() > manifests.listManifests().countFiles() / 2
+                ? Optional.empty()
+                : Optional.of(selections.get(retained, _ -> new IcebergSnapshot(name, metadata, descriptor, reader, storage, footers, calls, includesFile, manifests, retained)));
+    }
+
+    private <T> T readManifests(Supplier<T> read) {
+        return PlanningSlot.callBlocking(() -> calls.callOnce("read the manifests of " + name, read));
     }
 
     /** Returns the table's metadata that was current when the snapshot was looked up. */
@@ -270,10 +329,10 @@ public final class IcebergSnapshot implements TableContents {
             org.apache.iceberg.expressions.Expression filter,
             boolean includesStatistics,
             Consumer<List<DataFile>> batchObserver) {
-        return calls.callOnce("read the manifests of " + name, () -> {
+        return readManifests(() -> {
             List<FileSplits> files = new ArrayList<>();
             List<DataFile> batch = new ArrayList<>();
-            manifests.forEachFile(filter, includesStatistics, task -> {
+            manifests.forEachFile(Objects.requireNonNullElseGet(selection, manifests::listManifests), filter, includesStatistics, task -> {
                 if (!includesFile.test(task.file().location())) {
                     return;
                 }

@@ -1,5 +1,9 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import dev.bobbin.spi.ReadLatency;
+import org.apache.iceberg.CatalogProperties;
+import dev.bobbin.filesystem.RoutingStorage;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -72,12 +76,14 @@ public final class ManifestScanner {
     /** Added to the ID of a partition field, it gives the ID of a column that no table has. */
     private static final int PLACEHOLDER_ID_OFFSET = 1_000_000_000;
 
+    private static final int MAX_CONCURRENT_MANIFEST_REQUESTS = 128;
     private static final JsonMapper MAPPER = new JsonMapper();
 
     private final SnapshotDescriptor descriptor;
     private final FileIO files;
     private final @Nullable Snapshot snapshot;
     private final Supplier<Map<String, Long>> groupSequenceNumbers = Suppliers.memoize(this::readGroupSequenceNumbers);
+    private final Set<String> prefetchedLocations = ConcurrentHashMap.newKeySet();
     private final ImportSchemas importSchemas;
     private final WrittenSchemas writtenSchemas;
     private final ImportedMetrics importedMetrics;
@@ -118,6 +124,46 @@ public final class ManifestScanner {
      * @param filter from {@link IcebergFilters}
      */
     public void forEachFile(Expression filter, boolean includesStatistics, Consumer<FileScanTask> consumer) {
+        forEachFile(listManifests(), filter, includesStatistics, consumer);
+    }
+
+    ManifestSelection listManifests() {
+        return new ManifestSelection(snapshot == null ? List.of() : snapshot.dataManifests(files));
+    }
+
+    /** Returns the manifests that may have a row for which {@code filter} is true. The snapshot must exist. */
+    ManifestSelection selectManifests(Expression filter) {
+        Set<String> undecodable = getColumnsWithUnreliableMetrics(checkWrittenTypes(requireNonNull(snapshot)));
+        return listManifests().retainMatching(FilterRelaxation.ignoreColumns(filter, undecodable), specsById.get());
+    }
+
+    boolean hasDeleteManifests() {
+        return snapshot != null && !snapshot.deleteManifests(files).isEmpty();
+    }
+
+    /** The library reads about one manifest for each core at once, so those on an object store are first loaded into its cache, if they fit. */
+    private void prefetchManifests(ManifestSelection selection, Expression filter) {
+        if (selection.manifests().size() <= LibraryThreads.COUNT || RoutingStorage.getReadLatency(selection.manifests().getFirst().path()) != ReadLatency.NETWORK) {
+            return;
+        }
+        List<ManifestFile> missing = selection.retainMatching(filter, specsById.get()).manifests().stream()
+                .filter(manifest -> manifest.length() <= CatalogProperties.IO_MANIFEST_CACHE_MAX_CONTENT_LENGTH_DEFAULT
+                        && (manifest.hasAddedFiles() || manifest.hasExistingFiles())
+                        && !prefetchedLocations.contains(manifest.path()))
+                .toList();
+        if (missing.stream().mapToLong(ManifestFile::length).sum() <= StorageFileIo.MANIFEST_CACHE_BYTES / 2) {
+            prefetchedLocations.addAll(ParallelLoader.loadCancellably(missing, MAX_CONCURRENT_MANIFEST_REQUESTS, manifest -> {
+                try (var reader = ManifestFiles.read(manifest, files, specsById.get()); var _ = reader.iterator()) {
+                    return manifest.path();
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }));
+        }
+    }
+
+    /** Reads only the data manifests of {@code selection}. */
+    void forEachFile(ManifestSelection selection, Expression filter, boolean includesStatistics, Consumer<FileScanTask> consumer) {
         if (snapshot == null) {
             return;
         }
@@ -126,7 +172,8 @@ public final class ManifestScanner {
         Set<String> undecodable = Sets.union(
                 unreliable,
                 promotedIds.stream().map(ManifestScanner::getFieldName).collect(Collectors.toSet()));
-        TableScan scan = createTable(snapshot, undecodable)
+        prefetchManifests(selection, FilterRelaxation.ignoreColumns(filter, undecodable));
+        TableScan scan = createTable(selection.restrictSnapshot(snapshot), undecodable)
                 .newScan()
                 .planWith(LibraryThreads.POOL)
                 .ignoreResiduals()
@@ -201,14 +248,7 @@ public final class ManifestScanner {
             return Set.of();
         }
         Map<Integer, PartitionSpec> specs = specsById.get();
-        Map<Integer, ManifestEvaluator> evaluators = new HashMap<>();
-        List<ManifestFile> manifests = scanned.dataManifests(files).stream()
-                .filter(manifest -> evaluators
-                        .computeIfAbsent(
-                                manifest.partitionSpecId(),
-                                id -> ManifestEvaluator.forRowFilter(filter, specs.get(id), true))
-                        .eval(manifest))
-                .toList();
+        List<ManifestFile> manifests = listManifests().retainMatching(filter, specs).manifests();
         return importedMetrics.findMismatchedIds(descriptor, manifests, specs);
     }
 
