@@ -1,11 +1,11 @@
 package dev.bobbin.filesystem;
 
-import dev.bobbin.connectors.files.SchemaIndexSettings;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.files.FilesCatalog;
+import dev.bobbin.connectors.files.SchemaIndexSettings;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.plan.expression.Expression;
@@ -95,7 +95,13 @@ class LocalFileVersionsTest {
     private void listFile(String name, String content, boolean isShared) throws IOException {
         file = Files.writeString(Files.createDirectories(root.resolve("s/t")).resolve(name), content, ISO_8859_1);
         catalog = new FilesCatalog(
-                "files", new LocalStorage(), root.toString(), new FooterCache(), MountChecks.NONE, isShared, SchemaIndexSettings.DISABLED);
+                "files",
+                new LocalStorage(),
+                root.toString(),
+                new FooterCache(),
+                MountChecks.NONE,
+                isShared,
+                SchemaIndexSettings.DISABLED);
         table = Scans.getTable(catalog, "s", "t");
     }
 

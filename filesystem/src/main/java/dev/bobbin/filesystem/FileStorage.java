@@ -19,7 +19,11 @@ public interface FileStorage {
      * @param includesName tests the name of each file and of each directory above it, on any thread
      * @param ignoresFileName omits files, but not directories; their changes never fail the listing
      */
-    List<FileEntry> listFiles(String directory, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter);
+    List<FileEntry> listFiles(
+            String directory,
+            Predicate<String> includesName,
+            Predicate<String> ignoresFileName,
+            DirectoryFilter filter);
 
     default List<FileEntry> listFiles(String directory, Predicate<String> includesName) {
         return listFiles(directory, includesName, _ -> false, DirectoryFilter.INCLUDE_ALL);

@@ -48,15 +48,17 @@ final class LocalListing extends SimpleFileVisitor<Path> {
     private @Nullable Path replacedDirectory;
     private @Nullable Path removedPath;
 
-    private LocalListing(Path root, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
- this.filter = filter;
+    private LocalListing(
+            Path root, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+        this.filter = filter;
         this.root = root;
         this.includesName = includesName;
         this.ignoresFileName = ignoresFileName;
     }
 
     /** Walks again after a change. The last attempt accepts replaced files, but no removed path, whose rows may now be in an unlisted file. */
-    static List<FileEntry> listFiles(Path root, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter)
+    static List<FileEntry> listFiles(
+            Path root, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter)
             throws IOException {
         for (int attempt = 1; ; attempt++) {
             LocalListing listing = new LocalListing(root, includesName, ignoresFileName, filter);
@@ -151,7 +153,9 @@ final class LocalListing extends SimpleFileVisitor<Path> {
 
     @Override
     public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-        if (isExcluded(path) || (!path.equals(root) && filter.matchDirectory(root.relativize(path) + "/") == DirectoryFilter.Match.NONE)) {
+        if (isExcluded(path)
+                || (!path.equals(root)
+                        && filter.matchDirectory(root.relativize(path) + "/") == DirectoryFilter.Match.NONE)) {
             return FileVisitResult.SKIP_SUBTREE;
         }
         directories.add(path);

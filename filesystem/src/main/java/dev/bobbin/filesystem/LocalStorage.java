@@ -52,7 +52,11 @@ public final class LocalStorage implements FileStorage {
     }
 
     @Override
-    public List<FileEntry> listFiles(String directory, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+    public List<FileEntry> listFiles(
+            String directory,
+            Predicate<String> includesName,
+            Predicate<String> ignoresFileName,
+            DirectoryFilter filter) {
         Path root = toPath(directory);
         if (Files.notExists(root, LinkOption.NOFOLLOW_LINKS)) {
             return List.of();

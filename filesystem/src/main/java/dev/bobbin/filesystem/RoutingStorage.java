@@ -25,7 +25,11 @@ public final class RoutingStorage implements FileStorage {
     }
 
     @Override
-    public List<FileEntry> listFiles(String directory, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+    public List<FileEntry> listFiles(
+            String directory,
+            Predicate<String> includesName,
+            Predicate<String> ignoresFileName,
+            DirectoryFilter filter) {
         return getStorage(directory).listFiles(directory, includesName, ignoresFileName, filter);
     }
 

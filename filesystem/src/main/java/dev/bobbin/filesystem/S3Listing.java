@@ -1,20 +1,20 @@
 package dev.bobbin.filesystem;
 
-import software.amazon.awssdk.core.exception.SdkException;
-import java.util.stream.Stream;
-import dev.bobbin.spi.io.ParallelLoader;
-import java.util.concurrent.CancellationException;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
-import java.util.List;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import dev.bobbin.spi.io.ParallelLoader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
-import software.amazon.awssdk.services.s3.S3Client;
+import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
@@ -50,8 +50,10 @@ final class S3Listing implements AutoCloseable {
                 .toList();
     }
 
-    List<FileEntry> listFiles(Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
-        Predicate<String> includesPath = path -> Splitter.on('/').omitEmptyStrings().splitToStream(path).allMatch(includesName);
+    List<FileEntry> listFiles(
+            Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+        Predicate<String> includesPath =
+                path -> Splitter.on('/').omitEmptyStrings().splitToStream(path).allMatch(includesName);
         List<FileEntry> files = new ArrayList<>();
         for (List<String> paths = List.of(""); !paths.isEmpty(); ) {
             List<Subtree> subtrees = paths.stream()
@@ -61,12 +63,17 @@ final class S3Listing implements AutoCloseable {
                     .toList();
             List<Contents> level = ParallelLoader.loadCancellably(subtrees, MAX_CONCURRENT_REQUEST_COUNT, subtree -> {
                 Contents contents = listSubtree(subtree);
-                contents.files().removeIf(file -> !includesPath.test(file.location().substring(directory.length() + 1))
-                        || ignoresFileName.test(file.location().substring(file.location().lastIndexOf('/') + 1)));
+                contents.files()
+                        .removeIf(file -> !includesPath.test(file.location().substring(directory.length() + 1))
+                                || ignoresFileName.test(file.location()
+                                        .substring(file.location().lastIndexOf('/') + 1)));
                 return contents;
             });
             level.forEach(contents -> files.addAll(contents.files()));
-            paths = level.stream().flatMap(contents -> contents.unlistedPaths().stream()).distinct().toList();
+            paths = level.stream()
+                    .flatMap(contents -> contents.unlistedPaths().stream())
+                    .distinct()
+                    .toList();
         }
         files.sort(Comparator.comparing(FileEntry::location));
         return files;
@@ -76,7 +83,8 @@ final class S3Listing implements AutoCloseable {
         Contents contents = new Contents(new ArrayList<>(), new ArrayList<>());
         try {
             if (subtree.match() == DirectoryFilter.Match.ALL) {
-                Iterator<ListObjectsV2Response> pages = listPages(subtree.path(), null).iterator();
+                Iterator<ListObjectsV2Response> pages =
+                        listPages(subtree.path(), null).iterator();
                 ListObjectsV2Response first = pages.next();
                 if (!shouldDivide(subtree, first)) {
                     addPage(first, contents);
@@ -100,7 +108,9 @@ final class S3Listing implements AutoCloseable {
                 .filter(prefix -> !prefix.isEmpty())
                 .distinct()
                 .count();
-        return Boolean.TRUE.equals(firstPage.isTruncated()) && directoryCount > 0 && directoryCount <= MAX_DIRECTORIES_PER_PAGE;
+        return Boolean.TRUE.equals(firstPage.isTruncated())
+                && directoryCount > 0
+                && directoryCount <= MAX_DIRECTORIES_PER_PAGE;
     }
 
     private void addPage(ListObjectsV2Response page, Contents contents) {
@@ -110,10 +120,13 @@ final class S3Listing implements AutoCloseable {
         int start = root.key().length();
         for (S3Object object : page.contents()) {
             if (!object.key().endsWith("/")) {
-                contents.files().add(new FileEntry(directory + "/" + object.key().substring(start), object.size(), object.eTag()));
+                contents.files()
+                        .add(new FileEntry(
+                                directory + "/" + object.key().substring(start), object.size(), object.eTag()));
             }
         }
-        page.commonPrefixes().forEach(common -> contents.unlistedPaths().add(common.prefix().substring(start)));
+        page.commonPrefixes()
+                .forEach(common -> contents.unlistedPaths().add(common.prefix().substring(start)));
     }
 
     /** Stops the requests that a canceled {@link #listFiles} has left running. */
@@ -142,5 +155,4 @@ final class S3Listing implements AutoCloseable {
         }
         return page;
     }
-
 }

@@ -2,7 +2,6 @@ package dev.bobbin.filesystem;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
@@ -14,7 +13,6 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +24,6 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +42,6 @@ import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -116,8 +112,14 @@ public final class S3Storage implements FileStorage {
     }
 
     @Override
-    public List<FileEntry> listFiles(String directory, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
-        try (S3Listing listing = new S3Listing(client, directory)) { return listing.listFiles(includesName, ignoresFileName, filter); }
+    public List<FileEntry> listFiles(
+            String directory,
+            Predicate<String> includesName,
+            Predicate<String> ignoresFileName,
+            DirectoryFilter filter) {
+        try (S3Listing listing = new S3Listing(client, directory)) {
+            return listing.listFiles(includesName, ignoresFileName, filter);
+        }
     }
 
     @Override
@@ -193,7 +195,8 @@ public final class S3Storage implements FileStorage {
         ObjectName parent = ObjectName.parse(directory + "/");
         Map<String, Instant> files = new TreeMap<>();
         try {
-            new S3Listing(client, directory).listPages("", null)
+            new S3Listing(client, directory)
+                    .listPages("", null)
                     .flatMap(page -> page.contents().stream())
                     .forEach(object -> files.put(
                             directory + "/"

@@ -70,7 +70,8 @@ class LocalListingTest {
                     }
                     return true;
                 },
-                name -> name.endsWith(".tmp"), DirectoryFilter.INCLUDE_ALL);
+                name -> name.endsWith(".tmp"),
+                DirectoryFilter.INCLUDE_ALL);
         assertThat(files).hasSize(3);
     }
 

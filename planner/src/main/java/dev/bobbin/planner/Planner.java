@@ -1,7 +1,5 @@
 package dev.bobbin.planner;
 
-import dev.bobbin.spi.CachedSchemas;
-import dev.bobbin.spi.io.PlanningSlot;
 import com.google.common.base.Throwables;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -12,6 +10,8 @@ import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.planner.statement.StatementPlanner;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
+import dev.bobbin.spi.CachedSchemas;
+import dev.bobbin.spi.io.PlanningSlot;
 import dev.bobbin.spi.registry.Catalogs;
 import java.time.Duration;
 import java.util.List;
@@ -53,8 +53,10 @@ public final class Planner {
     /** Plans one statement. Every failure that the statement causes is a {@link BobbinException}. */
     public PlannedStatement plan(String sql, Session session) {
         Duration timeout = SessionProperties.getValue(session, SessionProperties.QUERY_MAX_PLANNING_TIME);
-        Future<PlannedStatement> result = PlanningThreads.submit(
-                PlanningSlot.inheritSlot(() -> CachedSchemas.callWithRetry(() -> new StatementPlanner(new Metadata(catalogs, accessRules.get(), session), session).planText(sql))));
+        Future<PlannedStatement> result =
+                PlanningThreads.submit(PlanningSlot.inheritSlot(() -> CachedSchemas.callWithRetry(
+                        () -> new StatementPlanner(new Metadata(catalogs, accessRules.get(), session), session)
+                                .planText(sql))));
         try {
             return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException e) {

@@ -1,8 +1,9 @@
 package dev.bobbin.spi;
 
+import dev.bobbin.core.error.BobbinException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import dev.bobbin.core.error.BobbinException;
+
 /**
  * Lets a catalog resolve a large table from a recent schema. If planning then fails, as it does for a new column or when the catalog finds
  * a file that contradicts the schema, the statement is planned again with current schemas.

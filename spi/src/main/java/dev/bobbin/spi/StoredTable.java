@@ -55,8 +55,10 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     @Override
     public Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
         return contents.applyFilter(session, filter).map(result -> {
-            TableHandle filtered =
-                    handle.withPushdown(result.appliedFilter().equals(Expression.TRUE) ? filter : new Pushdown.Selection(filter.columns(), result.appliedFilter()));
+            TableHandle filtered = handle.withPushdown(
+                    result.appliedFilter().equals(Expression.TRUE)
+                            ? filter
+                            : new Pushdown.Selection(filter.columns(), result.appliedFilter()));
             return new FilterResult<>(new StoredTable(filtered, result.table(), session), result.appliedFilter());
         });
     }

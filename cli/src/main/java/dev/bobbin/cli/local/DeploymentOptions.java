@@ -167,7 +167,10 @@ public final class DeploymentOptions {
                         CatalogConfig.forCatalog(FilesConnector.SHARED_FILE_SYSTEM, catalog)
                                 .name(),
                         "true");
-                shared.putIfAbsent(CatalogConfig.forCatalog(FilesConnector.SCHEMA_INDEX_LOCATION, catalog).name(), warehouseDirectory.resolveSibling("schema-indexes").toString());
+                shared.putIfAbsent(
+                        CatalogConfig.forCatalog(FilesConnector.SCHEMA_INDEX_LOCATION, catalog)
+                                .name(),
+                        warehouseDirectory.resolveSibling("schema-indexes").toString());
             }
         }
         for (ConfigKey<?> key : NodeConfig.KEYS) {

@@ -1,47 +1,32 @@
 package dev.bobbin.connectors.files;
 
-import dev.bobbin.spi.io.PlanningSlot;
-import dev.bobbin.filesystem.DirectoryFilter;
-import dev.bobbin.spi.io.BackgroundIo;
-import java.util.concurrent.CompletableFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
-import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.BatchSource;
-import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
-import dev.bobbin.filesystem.LocalFileVersions;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.filesystem.RoutingStorage;
 import dev.bobbin.formats.parquet.FooterCache;
-import dev.bobbin.formats.text.CsvRecords;
-import dev.bobbin.formats.text.JsonRecords;
-import dev.bobbin.formats.text.TextOptions;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Catalog;
-import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.ScanRequest;
-import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.Table;
-import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.io.BackgroundIo;
 import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.spi.io.PlanningSlot;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,10 +40,11 @@ public final class FilesCatalog implements Catalog {
     private final String root;
     private final MountChecks mountChecks;
     private final TableLoader loader;
-private final SchemaIndexer indexer;
+    private final SchemaIndexer indexer;
 
     /** The directories that table names had most recently. */
-    private final Cache<List<String>, String> recentDirectories = Caffeine.newBuilder().maximumSize(MAX_RECENT_DIRECTORY_COUNT).build();
+    private final Cache<List<String>, String> recentDirectories =
+            Caffeine.newBuilder().maximumSize(MAX_RECENT_DIRECTORY_COUNT).build();
 
     /**
      * @param root an absolute path or a URI, without a trailing slash
@@ -70,12 +56,13 @@ private final SchemaIndexer indexer;
             String root,
             FooterCache footers,
             MountChecks mountChecks,
-            @Nullable Boolean isShared, SchemaIndexSettings indexSettings) {
+            @Nullable Boolean isShared,
+            SchemaIndexSettings indexSettings) {
         this.mountChecks = mountChecks;
         this.storage = storage;
         this.root = root;
         loader = new TableLoader(name, storage, root, footers, isShared);
-indexer = new SchemaIndexer(loader, storage, indexSettings);
+        indexer = new SchemaIndexer(loader, storage, indexSettings);
     }
 
     @Override
@@ -97,7 +84,8 @@ indexer = new SchemaIndexer(loader, storage, indexSettings);
 
     @Override
     public Optional<TableDefinition> findTableDefinition(Session session, String schema, String table) {
-        return PlanningSlot.callBlocking(() -> createDefinitionReader(session, schema).apply(table));
+        return PlanningSlot.callBlocking(
+                () -> createDefinitionReader(session, schema).apply(table));
     }
 
     @Override
@@ -108,7 +96,9 @@ indexer = new SchemaIndexer(loader, storage, indexSettings);
                     ListMultimap<String, String> directoriesByName = Multimaps.index(
                             listTableDirectories(location), directory -> directory.toLowerCase(Locale.ROOT));
                     return table -> findDirectory(location, directoriesByName.get(table), table)
-                            .flatMap(child -> indexer.openCurrentTable(session, new TablePath(schema, table, parent + "/" + child))).map(found -> TableDefinition.ofColumns(found.getColumns()));
+                            .flatMap(child -> indexer.openCurrentTable(
+                                    session, new TablePath(schema, table, parent + "/" + child)))
+                            .map(found -> TableDefinition.ofColumns(found.getColumns()));
                 })
                 .orElse(_ -> Optional.empty());
     }
@@ -125,7 +115,8 @@ indexer = new SchemaIndexer(loader, storage, indexSettings);
 
     private Optional<String> resolveDirectory(String schema, String table) {
         return findSchemaDirectory(schema)
-                .flatMap(parent -> findTableDirectory(root + "/" + parent, table).map(child -> parent + "/" + child));
+                .flatMap(
+                        parent -> findTableDirectory(root + "/" + parent, table).map(child -> parent + "/" + child));
     }
 
     /** On an object store, loads the directory that the name had before while two further requests confirm it. */
@@ -134,7 +125,8 @@ indexer = new SchemaIndexer(loader, storage, indexSettings);
         Optional<String> directory;
         if (recent != null && RoutingStorage.getReadLatency(root) == ReadLatency.NETWORK) {
             CompletableFuture<Optional<String>> resolved = BackgroundIo.supply(() -> resolveDirectory(schema, table));
-            CompletableFuture<Optional<Table>> loaded = CompletableFuture.supplyAsync(() -> indexer.openTable(session, new TablePath(schema, table, recent)), Runnable::run);
+            CompletableFuture<Optional<Table>> loaded = CompletableFuture.supplyAsync(
+                    () -> indexer.openTable(session, new TablePath(schema, table, recent)), Runnable::run);
             directory = BackgroundIo.awaitCancellably(resolved);
             if (directory.equals(Optional.of(recent))) {
                 return BackgroundIo.await(loaded);

@@ -1,6 +1,5 @@
 package dev.bobbin.connectors.files;
 
-import java.time.Duration;
 import com.google.common.base.CharMatcher;
 import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.filesystem.StorageConfig;
@@ -9,6 +8,7 @@ import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.registry.CatalogConfig;
 import dev.bobbin.spi.registry.Connector;
 import dev.bobbin.spi.registry.ConnectorContext;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -37,7 +37,9 @@ public final class FilesConnector implements Connector {
 
     @Override
     public List<ConfigKey<?>> getConfigKeys() {
-        return Stream.concat(StorageConfig.KEYS.stream(), Stream.of(SHARED_FILE_SYSTEM, SCHEMA_INDEX_LOCATION, SCHEMA_INDEX_MAX_AGE))
+        return Stream.concat(
+                        StorageConfig.KEYS.stream(),
+                        Stream.of(SHARED_FILE_SYSTEM, SCHEMA_INDEX_LOCATION, SCHEMA_INDEX_MAX_AGE))
                 .toList();
     }
 
@@ -53,6 +55,11 @@ public final class FilesConnector implements Connector {
                                 StorageConfig.getRoot(config),
                                 footers,
                                 context.getMountChecks(),
-                                config.findValue(SHARED_FILE_SYSTEM).orElse(null), new SchemaIndexSettings(config.findValue(SCHEMA_INDEX_LOCATION).map(CharMatcher.is('/')::trimTrailingFrom).orElse(null), config.getValue(SCHEMA_INDEX_MAX_AGE)))));
+                                config.findValue(SHARED_FILE_SYSTEM).orElse(null),
+                                new SchemaIndexSettings(
+                                        config.findValue(SCHEMA_INDEX_LOCATION)
+                                                .map(CharMatcher.is('/')::trimTrailingFrom)
+                                                .orElse(null),
+                                        config.getValue(SCHEMA_INDEX_MAX_AGE)))));
     }
 }

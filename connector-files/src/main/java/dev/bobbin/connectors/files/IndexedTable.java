@@ -1,38 +1,39 @@
 package dev.bobbin.connectors.files;
 
-import java.util.Optional;
-import dev.bobbin.spi.split.SplitSource;
-import dev.bobbin.plan.expression.Expression;
-import dev.bobbin.plan.node.Pushdown;
-import dev.bobbin.spi.TableContents;
-import java.util.HashSet;
-import dev.bobbin.spi.ColumnStatistics;
-import java.util.Comparator;
-import java.util.Objects;
-import dev.bobbin.core.vector.Batch;
-import java.util.HashMap;
 import com.google.common.base.Suppliers;
-import java.util.stream.Collectors;
-import dev.bobbin.spi.ConnectorErrorCode;
-import dev.bobbin.filesystem.DirectoryFilter;
-import dev.bobbin.spi.StoredTable;
-import org.jspecify.annotations.Nullable;
-import dev.bobbin.spi.io.PlanningSlot;
-import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.core.error.BobbinException;
-import java.util.Set;
-import dev.bobbin.spi.scan.PartitionPruner;
-import java.util.function.Predicate;
-import dev.bobbin.core.type.Column;
-import dev.bobbin.plan.expression.Expressions;
-import dev.bobbin.spi.FilterResult;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.List;
-import dev.bobbin.spi.Table;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.filesystem.DirectoryFilter;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.plan.node.Pushdown;
+import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.FilterResult;
+import dev.bobbin.spi.StoredTable;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.io.PlanningSlot;
+import dev.bobbin.spi.scan.PartitionPruner;
+import dev.bobbin.spi.split.SplitSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One query's view of a large Parquet table. Its columns come from a {@link SchemaIndex}. A filter or a limit lists only the directories
  * that it needs, and any other use lists all. A listing that contradicts the columns fails with {@code FILE_CHANGED}, after which
@@ -59,8 +60,10 @@ final class IndexedTable implements TableContents {
         this.path = path;
         this.index = index;
         this.listing = listing;
-        definition = loader.loadSubset(path, index.listDefiningFiles(), List.of()).orElseThrow();
-        wholeTable = Suppliers.memoize(() -> checkColumns(loader.loadTable(path, listFiles(DirectoryFilter.INCLUDE_ALL))));
+        definition =
+                loader.loadSubset(path, index.listDefiningFiles(), List.of()).orElseThrow();
+        wholeTable =
+                Suppliers.memoize(() -> checkColumns(loader.loadTable(path, listFiles(DirectoryFilter.INCLUDE_ALL))));
     }
 
     Table bindSession(Session session) {
@@ -81,12 +84,16 @@ final class IndexedTable implements TableContents {
     public Optional<FilterResult<TableContents>> applyFilter(Session session, Pushdown.Selection filter) {
         List<Column> columns = filter.columns();
         ParquetTable sources = (ParquetTable) definition.contents();
-        Expression partitionFilter = Expressions.combineConjuncts(Expressions.splitConjuncts(filter.predicate()).stream()
-                .filter(conjunct -> Expressions.getReferencedColumns(conjunct).stream()
-                        .mapToObj(columns::get)
-                        .allMatch(column -> sources.isPathColumn(column) && !getHiddenColumns().contains(column)))
-                .toList());
-        List<Column> keys = Expressions.getReferencedColumns(partitionFilter).stream().mapToObj(columns::get).toList();
+        Expression partitionFilter =
+                Expressions.combineConjuncts(Expressions.splitConjuncts(filter.predicate()).stream()
+                        .filter(conjunct -> Expressions.getReferencedColumns(conjunct).stream()
+                                .mapToObj(columns::get)
+                                .allMatch(column -> sources.isPathColumn(column)
+                                        && !getHiddenColumns().contains(column)))
+                        .toList());
+        List<Column> keys = Expressions.getReferencedColumns(partitionFilter).stream()
+                .mapToObj(columns::get)
+                .toList();
         if (keys.isEmpty()) {
             return wholeTable.get().applyFilter(session, filter);
         }
@@ -94,8 +101,12 @@ final class IndexedTable implements TableContents {
         List<FileEntry> files = listFiles(directory -> {
             FileEntry entry = new FileEntry(index.location() + "/" + directory, 0, "");
             PartitionPath partition = sources.getPartition(entry);
-            Predicate<Column> isKnown = column -> keys.contains(column) && partition.values().containsKey(column.name());
-            if (!directory.isEmpty() && !pruner.mayMatch(column -> Optional.of(columns.get(column)).filter(isKnown).map(key -> partition.getValue(key, entry)))) {
+            Predicate<Column> isKnown =
+                    column -> keys.contains(column) && partition.values().containsKey(column.name());
+            if (!directory.isEmpty()
+                    && !pruner.mayMatch(column -> Optional.of(columns.get(column))
+                            .filter(isKnown)
+                            .map(key -> partition.getValue(key, entry)))) {
                 return DirectoryFilter.Match.NONE;
             }
             return keys.stream().allMatch(isKnown) ? DirectoryFilter.Match.ALL : DirectoryFilter.Match.SOME;
@@ -111,11 +122,18 @@ final class IndexedTable implements TableContents {
     @Override
     public Optional<TableContents> applyLimit(Pushdown.RowLimit limit) {
         String firstDirectory = getDirectory(index.sources().files().getFirst());
-        Map<Boolean, List<FileEntry>> filesByIsData = listFiles(directory -> firstDirectory.startsWith(directory) ? DirectoryFilter.Match.SOME : DirectoryFilter.Match.NONE).stream()
+        Map<Boolean, List<FileEntry>> filesByIsData = listFiles(directory ->
+                        firstDirectory.startsWith(directory) ? DirectoryFilter.Match.SOME : DirectoryFilter.Match.NONE)
+                .stream()
                 .collect(Collectors.partitioningBy(FileKind::isDataFile));
         List<FileEntry> dataFiles = Objects.requireNonNull(filesByIsData.get(true));
-        for (long fileCount = 1; fileCount < (long) LIMIT_FILE_COUNT_GROWTH * dataFiles.size(); fileCount *= LIMIT_FILE_COUNT_GROWTH) {
-            ParquetTable selection = loadSelection(Stream.concat(dataFiles.stream().limit(fileCount), Objects.requireNonNull(filesByIsData.get(false)).stream()).toList());
+        for (long fileCount = 1;
+                fileCount < (long) LIMIT_FILE_COUNT_GROWTH * dataFiles.size();
+                fileCount *= LIMIT_FILE_COUNT_GROWTH) {
+            ParquetTable selection = loadSelection(Stream.concat(
+                            dataFiles.stream().limit(fileCount),
+                            Objects.requireNonNull(filesByIsData.get(false)).stream())
+                    .toList());
             if (selection.getRowCount() >= limit.rowCount()) {
                 return Optional.of(selection);
             }
@@ -150,17 +168,22 @@ final class IndexedTable implements TableContents {
 
     /** Returns the current files of the matching directories. A directory that this query has listed before keeps the files that it had then. */
     private synchronized List<FileEntry> listFiles(DirectoryFilter filter) {
-        List<FileEntry> files = listing != null ? retainMatching(listing, filter) : PlanningSlot.callBlocking(() -> loader.listFiles(path, filter));
+        List<FileEntry> files = listing != null
+                ? retainMatching(listing, filter)
+                : PlanningSlot.callBlocking(() -> loader.listFiles(path, filter));
         for (Listing earlier : earlierListings) {
             Set<FileEntry> relisted = new HashSet<>(retainMatching(files, earlier.filter()));
-            files = Stream.concat(files.stream().filter(file -> !relisted.contains(file)), retainMatching(earlier.files(), filter).stream())
+            files = Stream.concat(
+                            files.stream().filter(file -> !relisted.contains(file)),
+                            retainMatching(earlier.files(), filter).stream())
                     .sorted(Comparator.comparing(FileEntry::location))
                     .toList();
         }
         if (listing == null) {
             earlierListings.add(new Listing(filter, files));
         }
-        Set<FileEntry> expectedSources = Set.copyOf(retainMatching(index.sources().files(), filter));
+        Set<FileEntry> expectedSources =
+                Set.copyOf(retainMatching(index.sources().files(), filter));
         if (files.stream().filter(expectedSources::contains).count() < expectedSources.size()
                 || !loader.findDeclaration(path, files).equals(Optional.ofNullable(index.declaration()))) {
             throw createChangedError();
@@ -171,26 +194,33 @@ final class IndexedTable implements TableContents {
     private List<FileEntry> retainMatching(List<FileEntry> files, DirectoryFilter filter) {
         Map<String, DirectoryFilter.Match> matches = new HashMap<>();
         return files.stream()
-                .filter(file -> matches.computeIfAbsent(getDirectory(file), filter::matchDirectory) != DirectoryFilter.Match.NONE)
+                .filter(file -> matches.computeIfAbsent(getDirectory(file), filter::matchDirectory)
+                        != DirectoryFilter.Match.NONE)
                 .toList();
     }
 
     private String getDirectory(FileEntry file) {
-        return file.location().substring(index.location().length() + 1, file.location().lastIndexOf('/') + 1);
+        return file.location()
+                .substring(index.location().length() + 1, file.location().lastIndexOf('/') + 1);
     }
 
     private ParquetTable loadSelection(List<FileEntry> files) {
-        return checkColumns(loader.loadSubset(path, index.listDefiningFiles(), files)).retainFiles(Set.copyOf(files));
+        return checkColumns(loader.loadSubset(path, index.listDefiningFiles(), files))
+                .retainFiles(Set.copyOf(files));
     }
 
     private ParquetTable checkColumns(Optional<TableLoader.ListedTable> loaded) {
-        if (loaded.isPresent() && loaded.get().contents() instanceof ParquetTable table && table.getColumns().equals(getColumns())) {
+        if (loaded.isPresent()
+                && loaded.get().contents() instanceof ParquetTable table
+                && table.getColumns().equals(getColumns())) {
             return table;
         }
         throw createChangedError();
     }
 
     private BobbinException createChangedError() {
-        return new BobbinException(ConnectorErrorCode.FILE_CHANGED, "The schema of the files in %s changed while the query was planned".formatted(index.location()));
+        return new BobbinException(
+                ConnectorErrorCode.FILE_CHANGED,
+                "The schema of the files in %s changed while the query was planned".formatted(index.location()));
     }
 }

@@ -1,17 +1,16 @@
 package dev.bobbin.connectors.files;
 
-import com.google.common.collect.Streams;
-import dev.bobbin.filesystem.RoutingStorage;
-import dev.bobbin.spi.ReadLatency;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.RoutingStorage;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.EmptyLeaves;
 import dev.bobbin.formats.parquet.FooterCache;
@@ -19,11 +18,11 @@ import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -65,22 +64,37 @@ final class ParquetFormat implements TableFormat {
             List<FileEntry> files,
             UnreadableFiles unreadableFiles) {
         List<ParquetFile> parquetFiles = unreadableFiles.loadReadable(
-                files, RoutingStorage.getReadLatency(directory.location()) == ReadLatency.NETWORK ? MAX_CONCURRENT_FOOTER_REQUESTS : ParallelLoader.MAX_CONCURRENT_READS,
-                entry -> new ParquetFile(entry, directory.getPartition(entry), footers.getRetainedFooter(storage, entry)));
+                files,
+                RoutingStorage.getReadLatency(directory.location()) == ReadLatency.NETWORK
+                        ? MAX_CONCURRENT_FOOTER_REQUESTS
+                        : ParallelLoader.MAX_CONCURRENT_READS,
+                entry -> new ParquetFile(
+                        entry, directory.getPartition(entry), footers.getRetainedFooter(storage, entry)));
         unreadableFiles.requireReadableFile(files.size());
         SchemaUnion schema = new SchemaUnion(declaration);
         Set<String> inspectedColumns = Sets.difference(
                 findVaryingColumns(parquetFiles), declaration.columns().keySet());
         List<BitSet> emptyLeaves = ParallelLoader.loadCancellably(
- parquetFiles, ParallelLoader.MAX_CONCURRENT_READS,
-                        file -> EmptyLeaves.findIndexes(storage, file.entry(), file.footer(), inspectedColumns));
-        Streams.forEachPair(parquetFiles.stream(), emptyLeaves.stream(), (file, leaves) -> schema.addFile(file.entry(), file.footer(), leaves));
+                parquetFiles,
+                ParallelLoader.MAX_CONCURRENT_READS,
+                file -> EmptyLeaves.findIndexes(storage, file.entry(), file.footer(), inspectedColumns));
+        Streams.forEachPair(
+                parquetFiles.stream(),
+                emptyLeaves.stream(),
+                (file, leaves) -> schema.addFile(file.entry(), file.footer(), leaves));
         List<Column> columns = schema.getColumns(Lists.transform(files, directory::getPartition));
         TableDirectory table = directory.withHiddenColumns(columns);
         List<ParquetFile> tableFiles = parquetFiles.stream()
                 .map(file -> new ParquetFile(file.entry(), table.getPartition(file.entry()), file.footer()))
                 .toList();
-        return new ParquetTable(storage, table, columns, schema, SchemaSources.selectFrom(parquetFiles, emptyLeaves, inspectedColumns), tableFiles, unreadableFiles);
+        return new ParquetTable(
+                storage,
+                table,
+                columns,
+                schema,
+                SchemaSources.selectFrom(parquetFiles, emptyLeaves, inspectedColumns),
+                tableFiles,
+                unreadableFiles);
     }
 
     /** Returns the columns that some file lacks, or has with another type. */

@@ -1,8 +1,5 @@
 package dev.bobbin.connectors.files;
 
-import dev.bobbin.filesystem.FileEntry;
-import java.util.Set;
-import java.util.stream.IntStream;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.bobbin.connectors.files.ParquetFormat.ParquetFile;
@@ -12,6 +9,7 @@ import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetFooter;
@@ -36,8 +34,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A fixed list of Parquet files. */
@@ -55,7 +55,7 @@ final class ParquetTable extends CountedTable implements TableContents {
     private final FileStorage storage;
     private final TableDirectory directory;
     private final SchemaUnion schema;
-private final SchemaSources sources;
+    private final SchemaSources sources;
     private final UnreadableFiles unreadableFiles;
     private final List<ParquetFile> files;
 
@@ -71,7 +71,8 @@ private final SchemaSources sources;
             FileStorage storage,
             TableDirectory directory,
             List<Column> columns,
-            SchemaUnion schema, SchemaSources sources,
+            SchemaUnion schema,
+            SchemaSources sources,
             List<ParquetFile> files,
             UnreadableFiles unreadableFiles) {
         this(storage, directory, columns, schema, sources, files, unreadableFiles, null);
@@ -82,7 +83,8 @@ private final SchemaSources sources;
             FileStorage storage,
             TableDirectory directory,
             List<Column> columns,
-            SchemaUnion schema, SchemaSources sources,
+            SchemaUnion schema,
+            SchemaSources sources,
             List<ParquetFile> files,
             UnreadableFiles unreadableFiles,
             @Nullable ParquetTable parent) {
@@ -98,7 +100,7 @@ private final SchemaSources sources;
         this.directory = directory;
         this.files = files;
         this.schema = schema;
-this.sources = sources;
+        this.sources = sources;
         this.unreadableFiles = unreadableFiles;
         this.storage = storage;
         TableSampler ownSampler =
@@ -147,7 +149,8 @@ this.sources = sources;
                 storage,
                 directory,
                 columns,
-schema, sources,
+                schema,
+                sources,
                 indexes.stream().mapToObj(files::get).toList(),
                 unreadableFiles,
                 this);
@@ -156,7 +159,9 @@ schema, sources,
     /** Returns the table of those files that are among {@code entries}, with the same columns. */
     ParquetTable retainFiles(Set<FileEntry> entries) {
         BitSet selected = new BitSet();
-        IntStream.range(0, files.size()).filter(index -> entries.contains(files.get(index).entry())).forEach(selected::set);
+        IntStream.range(0, files.size())
+                .filter(index -> entries.contains(files.get(index).entry()))
+                .forEach(selected::set);
         return selections.get(selected, this::selectFiles);
     }
 

@@ -83,7 +83,11 @@ record PartitionPath(Map<String, Optional<String>> values, Set<String> ambiguous
     /** Returns the keys with the types of this path's values alone, which are {@code unknown} for NULL. */
     List<Column> inferOwnTypes() {
         return values.entrySet().stream()
-                .map(entry -> new Column(entry.getKey(), entry.getValue().map(text -> TypeInference.inferType(List.of(text))).orElse(SimpleType.UNKNOWN)))
+                .map(entry -> new Column(
+                        entry.getKey(),
+                        entry.getValue()
+                                .map(text -> TypeInference.inferType(List.of(text)))
+                                .orElse(SimpleType.UNKNOWN)))
                 .toList();
     }
 

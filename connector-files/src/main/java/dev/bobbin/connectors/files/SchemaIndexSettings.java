@@ -2,6 +2,7 @@ package dev.bobbin.connectors.files;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+
 /**
  * @param location the directory of the indexes, or null to keep them only in memory
  * @param maxAge how long after a complete listing its schema may be used; zero disables the indexes
@@ -15,6 +16,10 @@ public record SchemaIndexSettings(@Nullable String location, Duration maxAge, in
     private static final int HEAP_BYTES_PER_CHUNK_FILE = 16 * 1024;
 
     SchemaIndexSettings(@Nullable String location, Duration maxAge) {
-        this(location, maxAge, MIN_FILE_COUNT, Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CHUNK_FILE, MIN_FILE_COUNT, 250_000));
+        this(
+                location,
+                maxAge,
+                MIN_FILE_COUNT,
+                Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CHUNK_FILE, MIN_FILE_COUNT, 250_000));
     }
 }

@@ -1,24 +1,24 @@
 package dev.bobbin.connectors.files;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Optional;
-import org.slf4j.Logger;
-import java.util.Comparator;
-import com.google.common.collect.Lists;
-import org.slf4j.LoggerFactory;
-import java.io.IOException;
 import com.github.benmanes.caffeine.cache.Cache;
-import dev.bobbin.filesystem.FileStorage;
-import org.jspecify.annotations.Nullable;
-import dev.bobbin.filesystem.FileEntry;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
-import java.util.UUID;
-import dev.bobbin.core.serialization.RecordCodec;
-import dev.bobbin.filesystem.FileStream;
-import java.util.List;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.FileStream;
 import dev.bobbin.filesystem.OutputFile;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps schema indexes in memory and, for other coordinators, in a directory. A missing or damaged index costs only time. */
 final class SchemaIndexStore {
@@ -30,7 +30,8 @@ final class SchemaIndexStore {
 
     private final FileStorage storage;
     private final @Nullable String root;
-    private final Cache<String, SchemaIndex> indexes = Caffeine.newBuilder().maximumSize(MAX_CACHED_INDEX_COUNT).build();
+    private final Cache<String, SchemaIndex> indexes =
+            Caffeine.newBuilder().maximumSize(MAX_CACHED_INDEX_COUNT).build();
 
     /** @param root null to keep the indexes only in memory */
     SchemaIndexStore(FileStorage storage, @Nullable String root) {
@@ -47,7 +48,11 @@ final class SchemaIndexStore {
     /** Like {@link #getIndex}, but also looks for a later index from another coordinator. */
     SchemaIndex reloadIndex(String location) {
         SchemaIndex stored = readIndex(location).orElseGet(() -> SchemaIndex.createEmpty(location));
-        return indexes.asMap().merge(location, stored, BinaryOperator.maxBy(Comparator.comparingLong(SchemaIndex::listedEpochMillis)));
+        return indexes.asMap()
+                .merge(
+                        location,
+                        stored,
+                        BinaryOperator.maxBy(Comparator.comparingLong(SchemaIndex::listedEpochMillis)));
     }
 
     void saveIndex(SchemaIndex index) {
@@ -58,7 +63,8 @@ final class SchemaIndexStore {
         byte[] bytes = RecordCodec.encode(index);
         try {
             List<FileEntry> superseded = listVersions(index.location());
-            try (OutputFile file = storage.createFile(getDirectory(index.location()) + "/" + index.listedEpochMillis() + "-" + UUID.randomUUID() + getNameSuffix(bytes))) {
+            try (OutputFile file = storage.createFile(getDirectory(index.location()) + "/" + index.listedEpochMillis()
+                    + "-" + UUID.randomUUID() + getNameSuffix(bytes))) {
                 file.write(bytes, 0, bytes.length);
                 file.finish();
             }
@@ -70,7 +76,8 @@ final class SchemaIndexStore {
 
     private Optional<SchemaIndex> readIndex(String location) {
         try {
-            for (FileEntry file : root == null ? List.<FileEntry>of() : listVersions(location).reversed()) {
+            for (FileEntry file :
+                    root == null ? List.<FileEntry>of() : listVersions(location).reversed()) {
                 try (FileStream input = new FileStream(storage.openFile(file))) {
                     byte[] bytes = input.readAllBytes();
                     if (file.location().endsWith(getNameSuffix(bytes))) {

@@ -1,23 +1,24 @@
 package dev.bobbin.connectors.files;
 
-import java.util.Optional;
-import org.slf4j.Logger;
-import java.util.HashSet;
-import dev.bobbin.spi.split.SplitListing;
-import org.slf4j.LoggerFactory;
-import java.time.Duration;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.bobbin.filesystem.DirectoryFilter;
-import dev.bobbin.filesystem.FileStorage;
-import dev.bobbin.spi.StoredTable;
-import dev.bobbin.spi.io.LoadLocks;
-import dev.bobbin.filesystem.FileEntry;
-import java.util.Set;
-import java.util.stream.IntStream;
-import dev.bobbin.spi.CachedSchemas;
-import java.util.List;
-import dev.bobbin.spi.Table;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.filesystem.DirectoryFilter;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.spi.CachedSchemas;
+import dev.bobbin.spi.StoredTable;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.io.LoadLocks;
+import dev.bobbin.spi.split.SplitListing;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Opens tables, the large Parquet ones through a {@link SchemaIndex}, and keeps those indexes current. It is thread-safe. */
 final class SchemaIndexer {
     private static final Logger LOG = LoggerFactory.getLogger(SchemaIndexer.class);
@@ -44,12 +45,16 @@ final class SchemaIndexer {
             return openCurrentTable(session, path);
         }
         if (!isYoungerThan(index, settings.maxAge().dividedBy(2)) && refreshingTables.add(path)) {
-            var _ = SplitListing.loadInBackground(() -> openCurrentTable(session, path)).whenComplete((_, failure) -> {
-                refreshingTables.remove(path);
-                if (failure != null) {
-                    LOG.warn("Failed to refresh the schema index of {}: {}", loader.getLocation(path), failure.getMessage());
-                }
-            });
+            var _ = SplitListing.loadInBackground(() -> openCurrentTable(session, path))
+                    .whenComplete((_, failure) -> {
+                        refreshingTables.remove(path);
+                        if (failure != null) {
+                            LOG.warn(
+                                    "Failed to refresh the schema index of {}: {}",
+                                    loader.getLocation(path),
+                                    failure.getMessage());
+                        }
+                    });
         }
         return Optional.of(new IndexedTable(loader, path, index, null).bindSession(session));
     }
@@ -58,7 +63,9 @@ final class SchemaIndexer {
     Optional<Table> openCurrentTable(Session session, TablePath path) {
         long listedEpochMillis = System.currentTimeMillis();
         List<FileEntry> files = loader.listFiles(path, DirectoryFilter.INCLUDE_ALL);
-        Optional<SchemaIndex> index = files.size() >= settings.minFileCount() && settings.maxAge().isPositive() && loader.checkParquetListing(path, files)
+        Optional<SchemaIndex> index = files.size() >= settings.minFileCount()
+                        && settings.maxAge().isPositive()
+                        && loader.checkParquetListing(path, files)
                 ? updateLocks.callLocked(path, () -> updateIndex(path, files, listedEpochMillis))
                 : Optional.empty();
         if (index.isPresent()) {
@@ -73,7 +80,8 @@ final class SchemaIndexer {
 
     /** The index may have the time of another host's clock. */
     private static boolean isYoungerThan(SchemaIndex index, Duration age) {
-        return index.listedEpochMillis() > 0 && Math.abs(System.currentTimeMillis() - index.listedEpochMillis()) < age.toMillis();
+        return index.listedEpochMillis() > 0
+                && Math.abs(System.currentTimeMillis() - index.listedEpochMillis()) < age.toMillis();
     }
 
     /** Saves its progress after each chunk, for the query that follows a canceled one. Returns empty if a file cannot be read at present. */
@@ -97,7 +105,9 @@ final class SchemaIndexer {
                 store.saveIndex(partial);
             }
             List<FileEntry> chunkFiles = chunk.stream().flatMap(List::stream).toList();
-            var loaded = chunkFiles.size() == dataFiles.size() ? loader.loadTable(path, files) : loader.loadChunk(path, partial.listDefiningFiles(), chunkFiles);
+            var loaded = chunkFiles.size() == dataFiles.size()
+                    ? loader.loadTable(path, files)
+                    : loader.loadChunk(path, partial.listDefiningFiles(), chunkFiles);
             if (!(loaded.orElseThrow().contents() instanceof ParquetTable table) || table.hasTransientFailure()) {
                 return Optional.empty();
             }
@@ -112,7 +122,8 @@ final class SchemaIndexer {
         if (sources.files().isEmpty()) {
             return Optional.empty();
         }
-        SchemaIndex updated = new SchemaIndex(location, listedEpochMillis, declaration, sources, digestBlocks(blocks, sources));
+        SchemaIndex updated =
+                new SchemaIndex(location, listedEpochMillis, declaration, sources, digestBlocks(blocks, sources));
         // A query with a later listing may have had the lock first.
         if (store.getIndex(location).listedEpochMillis() <= listedEpochMillis) {
             store.saveIndex(updated);
@@ -121,12 +132,16 @@ final class SchemaIndexer {
     }
 
     private static List<Long> digestBlocks(List<List<FileEntry>> blocks, SchemaSources sources) {
-        return blocks.stream().map(block -> SchemaIndex.digestBlock(block, sources)).toList();
+        return blocks.stream()
+                .map(block -> SchemaIndex.digestBlock(block, sources))
+                .toList();
     }
 
     /** Spreads a chunk over all pending blocks, so that the first one finds most of the varying columns. */
     private List<List<FileEntry>> selectChunk(List<List<FileEntry>> blocks, SchemaSources sources, Set<Long> digests) {
-        List<List<FileEntry>> pending = blocks.stream().filter(block -> !digests.contains(SchemaIndex.digestBlock(block, sources))).toList();
+        List<List<FileEntry>> pending = blocks.stream()
+                .filter(block -> !digests.contains(SchemaIndex.digestBlock(block, sources)))
+                .toList();
         int stride = Math.ceilDiv(pending.stream().mapToInt(List::size).sum(), settings.chunkFileCount());
         return IntStream.range(0, pending.size())
                 .filter(index -> index % stride == 0 || index == pending.size() - 1)

@@ -1,14 +1,15 @@
 package dev.bobbin.connectors.files;
 
-import java.util.BitSet;
-import dev.bobbin.filesystem.FileEntry;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import dev.bobbin.core.type.Column;
-import java.util.IdentityHashMap;
+import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.formats.parquet.ParquetField;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
 /**
  * The files that determine a Parquet table's columns. Any subset of the table that includes them has the same columns, types and conflicts.
  *
@@ -19,12 +20,15 @@ record SchemaSources(List<FileEntry> files, List<String> varyingColumns) {
     private record Signature(BitSet emptyLeaves, List<Column> partitionTypes) {}
 
     /** @param emptyLeaves those of each of {@code files} */
-    static SchemaSources selectFrom(List<ParquetFormat.ParquetFile> files, List<BitSet> emptyLeaves, Set<String> varyingColumns) {
+    static SchemaSources selectFrom(
+            List<ParquetFormat.ParquetFile> files, List<BitSet> emptyLeaves, Set<String> varyingColumns) {
         IdentityHashMap<ParquetField.Struct, Set<Signature>> signatures = new IdentityHashMap<>();
         List<FileEntry> selected = new ArrayList<>();
         for (int index = 0; index < files.size(); index++) {
             ParquetFormat.ParquetFile file = files.get(index);
-            if (signatures.computeIfAbsent(file.footer().schema(), _ -> new HashSet<>()).add(new Signature(emptyLeaves.get(index), file.partition().inferOwnTypes()))) {
+            if (signatures
+                    .computeIfAbsent(file.footer().schema(), _ -> new HashSet<>())
+                    .add(new Signature(emptyLeaves.get(index), file.partition().inferOwnTypes()))) {
                 selected.add(file.entry());
             }
         }

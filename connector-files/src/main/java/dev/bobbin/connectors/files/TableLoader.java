@@ -1,35 +1,36 @@
 package dev.bobbin.connectors.files;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
-import dev.bobbin.spi.TableContents;
-import dev.bobbin.formats.parquet.FooterCache;
-import dev.bobbin.spi.ScanRequest;
-import dev.bobbin.spi.ConnectorErrorCode;
-import dev.bobbin.formats.text.CsvRecords;
-import dev.bobbin.plan.node.TableHandle;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Optional;
 import com.google.common.collect.Iterables;
-import dev.bobbin.filesystem.FileEntry;
-import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.filesystem.DirectoryFilter;
-import org.jspecify.annotations.Nullable;
-import dev.bobbin.spi.io.LoadLocks;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalFileVersions;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.formats.text.CsvRecords;
+import dev.bobbin.formats.text.JsonRecords;
+import dev.bobbin.formats.text.TextOptions;
+import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.io.LoadLocks;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import dev.bobbin.formats.text.JsonRecords;
-import java.util.TreeMap;
 import java.util.Objects;
-import dev.bobbin.filesystem.LocalStorage;
-import dev.bobbin.formats.text.TextOptions;
-import dev.bobbin.core.error.BobbinException;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
-import dev.bobbin.filesystem.LocalFileVersions;
-import dev.bobbin.filesystem.FileStorage;
-import com.github.benmanes.caffeine.cache.Cache;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Turns listings into tables, and keeps their schemas, samples and statistics for as long as a listing stays the same. It is thread-safe. */
 final class TableLoader {
     private static final int MAX_CACHED_FILE_COUNT = 500_000;
@@ -90,7 +91,8 @@ final class TableLoader {
                             || fileName.equals(TextOptions.DECLARATION_FILE_NAME)
                             || TransactionalFormats.isDatabricksMarker(fileName);
                 },
-                FileKind::isIgnoredName, filter);
+                FileKind::isIgnoredName,
+                filter);
     }
 
     Optional<FileEntry> findDeclaration(TablePath path, List<FileEntry> files) {
@@ -117,13 +119,20 @@ final class TableLoader {
     }
 
     private static List<FileEntry> mergeFiles(List<FileEntry> first, List<FileEntry> second) {
-        return Stream.concat(first.stream(), second.stream()).distinct().sorted(Comparator.comparing(FileEntry::location)).toList();
+        return Stream.concat(first.stream(), second.stream())
+                .distinct()
+                .sorted(Comparator.comparing(FileEntry::location))
+                .toList();
     }
 
     /** Returns whether all data files of a complete listing are Parquet. Fails if one of them is uncommitted or replaced. */
     boolean checkParquetListing(TablePath path, List<FileEntry> files) {
-        FileKind declared = findDeclaration(path, files).map(file -> TableDeclaration.read(storage, file).format()).orElse(null);
-        boolean isParquet = files.stream().filter(FileKind::isDataFile).allMatch(file -> Objects.requireNonNullElseGet(declared, () -> FileKind.of(file)) == FileKind.PARQUET);
+        FileKind declared = findDeclaration(path, files)
+                .map(file -> TableDeclaration.read(storage, file).format())
+                .orElse(null);
+        boolean isParquet = files.stream()
+                .filter(FileKind::isDataFile)
+                .allMatch(file -> Objects.requireNonNullElseGet(declared, () -> FileKind.of(file)) == FileKind.PARQUET);
         if (isParquet) {
             TransactionalFormats.rejectStaleFiles(storage, files);
         }
@@ -158,7 +167,7 @@ final class TableLoader {
 
     private Optional<ListedTable> readTable(TablePath path, List<FileEntry> files, UnreadableFiles unreadableFiles) {
         TransactionalFormats.rejectStaleFiles(storage, files);
-String location = getLocation(path);
+        String location = getLocation(path);
         TableDeclaration declaration = findDeclaration(path, files)
                 .map(file -> TableDeclaration.read(storage, file))
                 .orElse(TableDeclaration.EMPTY);
@@ -176,7 +185,8 @@ String location = getLocation(path);
                     ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
                     "Table %s.%s has files in different formats: %s. Set format in %s, or start the name of a file that holds no data with an underscore"
                             .formatted(
-                                    path.schema(), path.table(),
+                                    path.schema(),
+                                    path.table(),
                                     filesByKind.values().stream()
                                             .map(group -> group.getFirst().location())
                                             .collect(Collectors.joining(" and ")),
@@ -191,12 +201,13 @@ String location = getLocation(path);
                         data.getValue(),
                         unreadableFiles);
         byte[] payload = RecordCodec.encode(new HandlePayload(
-path.directory(),
+                path.directory(),
                 data.getKey(),
                 declaration.textOptions(),
                 !contents.getHiddenColumns().isEmpty(),
                 listingHostId));
-        return Optional.of(new ListedTable(files, new TableHandle(name, path.schema(), path.table(), payload), contents));
+        return Optional.of(
+                new ListedTable(files, new TableHandle(name, path.schema(), path.table(), payload), contents));
     }
 
     private boolean mayHaveCopies(String location) {
@@ -212,5 +223,4 @@ path.directory(),
             case JSON_LINES -> new TextFormat(storage, hashes, (file, _, range) -> new JsonRecords(file, range));
         };
     }
-
 }

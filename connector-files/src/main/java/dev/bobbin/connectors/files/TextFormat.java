@@ -1,6 +1,5 @@
 package dev.bobbin.connectors.files;
 
-import dev.bobbin.spi.io.ParallelLoader;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
@@ -26,6 +25,7 @@ import dev.bobbin.formats.text.TypeInference;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.io.ParallelLoader;
 import dev.bobbin.spi.scan.ColumnSource;
 import dev.bobbin.spi.scan.FilteringScan;
 import dev.bobbin.spi.scan.RowObjectSource;
@@ -159,7 +159,9 @@ final class TextFormat implements TableFormat {
         boolean hasUnnamedData = false;
         for (List<FileEntry> group : Lists.partition(files, FILES_PER_INSPECTION)) {
             for (Inspection inspection : unreadableFiles.loadReadable(
-                    group, ParallelLoader.MAX_CONCURRENT_READS, entry -> inspectFile(directory, entry, rowLimit, declaration.inferColumns()))) {
+                    group,
+                    ParallelLoader.MAX_CONCURRENT_READS,
+                    entry -> inspectFile(directory, entry, rowLimit, declaration.inferColumns()))) {
                 heads.add(inspection.head());
                 hasUnnamedData |= inspection.hasUnnamedData();
                 if (inspection.hasDetectedHeader()) {

@@ -42,8 +42,14 @@ class ConcurrentWriterTest extends TextTableFixture {
             }
             return method.invoke(local, arguments);
         });
-        Catalog catalog =
-                new FilesCatalog("files", storage, root.toString(), new FooterCache(), MountChecks.NONE, null, SchemaIndexSettings.DISABLED);
+        Catalog catalog = new FilesCatalog(
+                "files",
+                storage,
+                root.toString(),
+                new FooterCache(),
+                MountChecks.NONE,
+                null,
+                SchemaIndexSettings.DISABLED);
 
         Table table = Scans.getTable(catalog, "s", "t");
         Expression filter = TestPredicates.compare(Operators.EQUAL, 1, SimpleType.BIGINT, Value.of(1));

@@ -1,34 +1,35 @@
 package dev.bobbin.connectors.files;
 
-import dev.bobbin.spi.TableContents;
-import java.util.concurrent.CountDownLatch;
-import java.io.IOException;
-import dev.bobbin.spi.io.ParallelLoader;
-import java.util.concurrent.CancellationException;
-import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.io.ParallelLoader;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.testing.objectstore.SlowObjectStore;
+import dev.bobbin.testing.objectstore.StoreFault;
+import dev.bobbin.testing.objectstore.StoreRequest;
+import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
-import dev.bobbin.core.config.Configuration;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import dev.bobbin.spi.Catalog;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import dev.bobbin.testing.objectstore.SlowObjectStore;
-import org.junit.jupiter.api.BeforeAll;
-import dev.bobbin.spi.registry.CatalogLoader;
-import dev.bobbin.spi.StoredTable;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
-import dev.bobbin.testing.objectstore.StoreRequest;
-import dev.bobbin.testing.objectstore.StoreFault;
-import dev.bobbin.testkit.DuckDb;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Counts the requests that planning sends to an object store. */
 @Timeout(300)
@@ -47,10 +48,13 @@ class ObjectStorePlanningTest {
         DuckDb.writeParquet(first, "SELECT 1 AS id", "");
         List<String> directories = List.of("a", "a-b", "a/b", "a b/c");
         for (int index = 1; index < FILE_COUNT; index++) {
-            Path directory = first.resolveSibling(index < 1100 ? "a/large" : directories.get(index % directories.size()));
+            Path directory =
+                    first.resolveSibling(index < 1100 ? "a/large" : directories.get(index % directories.size()));
             Files.copy(first, Files.createDirectories(directory).resolve(index + ".parquet"));
         }
-        Files.copy(first, Files.createDirectories(first.resolveSibling("_temporary")).resolve("hidden.parquet"));
+        Files.copy(
+                first,
+                Files.createDirectories(first.resolveSibling("_temporary")).resolve("hidden.parquet"));
     }
 
     @Test
@@ -68,7 +72,8 @@ class ObjectStorePlanningTest {
         try (SlowObjectStore store = new SlowObjectStore(root, 0, Duration.ZERO, 0)) {
             Catalog catalog = connect(store);
 
-            List<TableContents> tables = ParallelLoader.loadAll(List.of(1, 2, 3, 4), _ -> ((StoredTable) Scans.getTable(catalog, "s", "t")).contents());
+            List<TableContents> tables = ParallelLoader.loadAll(
+                    List.of(1, 2, 3, 4), _ -> ((StoredTable) Scans.getTable(catalog, "s", "t")).contents());
 
             assertThat(tables).containsOnly(tables.getFirst());
             assertThat(tables.getFirst().getRowCount()).isEqualTo(FILE_COUNT);
@@ -102,7 +107,9 @@ class ObjectStorePlanningTest {
 
     private static List<String> listPaths(Table table) {
         return table.listSplits(List.of(), Expression.TRUE).stream()
-                .map(split -> RecordCodec.decode(split.payload(), ParquetFormat.RowGroupSplit.class).file().path())
+                .map(split -> RecordCodec.decode(split.payload(), ParquetFormat.RowGroupSplit.class)
+                        .file()
+                        .path())
                 .toList();
     }
 

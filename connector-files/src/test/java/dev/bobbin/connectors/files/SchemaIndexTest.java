@@ -1,43 +1,43 @@
 package dev.bobbin.connectors.files;
 
-import org.junit.jupiter.api.Test;
-import dev.bobbin.core.vector.Value;
-import dev.bobbin.core.type.VarcharType;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import dev.bobbin.spi.Catalog;
-import dev.bobbin.plan.node.Pushdown;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.file.Files;
-import dev.bobbin.testkit.Scans;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.Random;
-import dev.bobbin.formats.parquet.FooterCache;
-import java.time.Duration;
-import java.io.IOException;
-import dev.bobbin.core.error.StandardErrorCode;
-import java.util.Queue;
-import dev.bobbin.filesystem.FileStorage;
-import com.google.common.collect.Iterables;
-import dev.bobbin.spi.io.MountChecks;
-import dev.bobbin.core.type.SimpleType;
-import java.nio.file.Path;
-import dev.bobbin.core.type.Type;
-import dev.bobbin.core.type.Column;
-import dev.bobbin.spi.CachedSchemas;
-import dev.bobbin.filesystem.LocalStorage;
-import dev.bobbin.plan.expression.Operators;
-import java.util.List;
-import java.util.ArrayList;
-import dev.bobbin.spi.Table;
-import dev.bobbin.core.error.BobbinException;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.bobbin.filesystem.InputFile;
-import dev.bobbin.testkit.DuckDb;
-import dev.bobbin.testkit.TestPredicates;
-import dev.bobbin.testing.objectstore.StoreRequest;
+
+import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.InputFile;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.formats.parquet.FooterCache;
+import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.plan.node.Pushdown;
+import dev.bobbin.spi.CachedSchemas;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.testkit.DuckDb;
+import dev.bobbin.testkit.Scans;
+import dev.bobbin.testkit.TestPredicates;
+import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Compares tables that are opened through a schema index with those of a catalog that lists and reads everything. */
 class SchemaIndexTest {
@@ -74,8 +74,10 @@ class SchemaIndexTest {
         openedFiles.clear();
         listedFileCount.set(0);
 
-        assertThat(Scans.readRows(standby, planPartition(standby, 7))).containsExactly(List.of(Value.of(1), Value.of(7)));
-        Table limited = CachedSchemas.callWithRetry(() -> getTable(standby).applyLimit(new Pushdown.RowLimit(1)).orElseThrow());
+        assertThat(Scans.readRows(standby, planPartition(standby, 7)))
+                .containsExactly(List.of(Value.of(1), Value.of(7)));
+        Table limited = CachedSchemas.callWithRetry(
+                () -> getTable(standby).applyLimit(new Pushdown.RowLimit(1)).orElseThrow());
 
         assertThat(Scans.readRows(standby, limited)).containsExactly(List.of(Value.of(1), Value.of(0)));
         assertThat(openedFiles).allMatch(location -> location.matches(".*(day=[07]/|_indexes).*"));
@@ -86,7 +88,8 @@ class SchemaIndexTest {
     void limitBeyondTheFirstDirectoryIsLeftToTheEngine() throws IOException {
         writePartitions(3);
 
-        assertThat(getTable(createIndexedCatalog(1000)).applyLimit(new Pushdown.RowLimit(2))).isEmpty();
+        assertThat(getTable(createIndexedCatalog(1000)).applyLimit(new Pushdown.RowLimit(2)))
+                .isEmpty();
     }
 
     @Test
@@ -140,7 +143,8 @@ class SchemaIndexTest {
         writePartitions(3);
         var _ = copyTemplate(4, "day=2/new");
         var _ = getTable(createIndexedCatalog(1000));
-        Path index = Path.of(Iterables.getOnlyElement(new LocalStorage().listFiles(root + "/_indexes")).location());
+        Path index = Path.of(Iterables.getOnlyElement(new LocalStorage().listFiles(root + "/_indexes"))
+                .location());
         Files.writeString(index, "damaged");
 
         assertSamePartition(createIndexedCatalog(1000), 1);
@@ -168,8 +172,10 @@ class SchemaIndexTest {
             if (files.size() > random.nextInt(6)) {
                 Files.delete(files.remove(random.nextInt(files.size())));
             } else {
-                String hour = List.of("", "hour=1/", "hour=01/", "hour=__HIVE_DEFAULT_PARTITION__/").get(random.nextInt(4));
-                files.add(copyTemplate(random.nextInt(FILE_QUERIES.size()), "day=" + random.nextInt(4) + "/" + hour + step));
+                String hour = List.of("", "hour=1/", "hour=01/", "hour=__HIVE_DEFAULT_PARTITION__/")
+                        .get(random.nextInt(4));
+                files.add(copyTemplate(
+                        random.nextInt(FILE_QUERIES.size()), "day=" + random.nextInt(4) + "/" + hour + step));
             }
             Catalog catalog = createIndexedCatalog(1);
             assertThat(catalog.findTableDefinition(Scans.SESSION, "s", "t")).isPresent();
@@ -194,7 +200,10 @@ class SchemaIndexTest {
         List<Column> columns = Scans.getColumns(table, "day");
         Type type = columns.getFirst().type();
         Value value = type == SimpleType.BIGINT ? Value.of(day) : Value.of(String.valueOf(day));
-        return table.applyFilter(new Pushdown.Selection(columns, TestPredicates.compare(Operators.EQUAL, 0, type, value))).orElseThrow().table();
+        return table.applyFilter(
+                        new Pushdown.Selection(columns, TestPredicates.compare(Operators.EQUAL, 0, type, value)))
+                .orElseThrow()
+                .table();
     }
 
     private static Table getTable(Catalog catalog) {
@@ -228,6 +237,13 @@ class SchemaIndexTest {
                 throw e.getCause();
             }
         });
-        return new FilesCatalog("files", recording, root.toString(), new FooterCache(), MountChecks.NONE, true, new SchemaIndexSettings(root + "/_indexes", Duration.ofDays(1), 1, chunkFileCount));
+        return new FilesCatalog(
+                "files",
+                recording,
+                root.toString(),
+                new FooterCache(),
+                MountChecks.NONE,
+                true,
+                new SchemaIndexSettings(root + "/_indexes", Duration.ofDays(1), 1, chunkFileCount));
     }
 }

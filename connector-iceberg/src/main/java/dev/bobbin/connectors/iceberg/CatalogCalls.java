@@ -1,6 +1,5 @@
 package dev.bobbin.connectors.iceberg;
 
-import dev.bobbin.spi.io.PlanningSlot;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import dev.bobbin.core.error.BobbinException;
@@ -9,6 +8,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.filesystem.OutageRetry;
 import dev.bobbin.filesystem.StorageErrors;
 import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.io.PlanningSlot;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Supplier;

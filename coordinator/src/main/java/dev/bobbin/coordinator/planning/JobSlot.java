@@ -1,10 +1,11 @@
 package dev.bobbin.coordinator.planning;
 
 import dev.bobbin.spi.io.PlanningSlot;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Executor;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /** One job's use of the slots of a {@link PlanningQueue}. A slot is a thread of {@code slots}, which {@link #holdSlot} occupies. */
 final class JobSlot extends PlanningSlot {
     private static final long SLOT_TIMEOUT_MILLIS = 100;

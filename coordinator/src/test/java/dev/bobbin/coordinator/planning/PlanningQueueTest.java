@@ -1,11 +1,10 @@
 package dev.bobbin.coordinator.planning;
 
-import dev.bobbin.spi.io.PlanningSlot;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.spi.io.PlanningSlot;
 import dev.bobbin.spi.split.SplitListing;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

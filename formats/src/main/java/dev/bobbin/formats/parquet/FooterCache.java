@@ -22,7 +22,8 @@ public final class FooterCache {
             .build();
 
     /** The footers that {@link #footers} may have evicted, but that a table still refers to. */
-    private final Cache<FileEntry, ParquetFooter> retainedFooters = Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+    private final Cache<FileEntry, ParquetFooter> retainedFooters =
+            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
     /** Like {@link #getFooter}, and finds the footer again for as long as the caller refers to it. */
     public ParquetFooter getRetainedFooter(FileStorage storage, FileEntry entry) {

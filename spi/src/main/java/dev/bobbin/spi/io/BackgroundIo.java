@@ -33,7 +33,9 @@ public final class BackgroundIo {
 
     /** Like {@link #await}, but throws {@link CancellationException} once the thread is interrupted or its task is cancelled. */
     public static <T> T awaitCancellably(CompletableFuture<T> result) {
-        return WAITER.isBound() ? WAITER.get().await(result) : PlanningSlot.callBlocking(() -> awaitInterruptibly(result));
+        return WAITER.isBound()
+                ? WAITER.get().await(result)
+                : PlanningSlot.callBlocking(() -> awaitInterruptibly(result));
     }
 
     private static <T> T awaitInterruptibly(CompletableFuture<T> result) {

@@ -1,18 +1,29 @@
 package dev.bobbin.spi.io;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
+import dev.bobbin.core.thread.NormalPriorityExecutor;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Overlaps the latencies of many small reads. */
 public final class ParallelLoader {
     public static final int MAX_CONCURRENT_READS = 32;
+
+    /** Virtual threads are not preempted, so hundreds that parse responses would starve those of the node's HTTP server (journal/planning-large-tables.md). */
+    private static final Executor THREADS = new NormalPriorityExecutor(Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("metadata-loader-", 0).daemon().factory()));
+
+    /** Bounds the threads of all cancellable loads, beyond the first {@link #MAX_CONCURRENT_READS} of each. */
+    private static final Semaphore EXTRA_THREAD_PERMITS = new Semaphore(512);
 
     private ParallelLoader() {}
 
@@ -33,13 +44,24 @@ public final class ParallelLoader {
             }
         };
         try {
-            var _ = BackgroundIo.awaitCancellably(CompletableFuture.allOf(Stream.generate(() -> BackgroundIo.run(loadRemaining))
-                    .limit(Math.min(concurrency, inputs.size()))
-                    .toArray(CompletableFuture<?>[]::new)));
+            List<CompletableFuture<Void>> runs = new ArrayList<>();
+            while (runs.size() < Math.min(concurrency, inputs.size()) && nextIndex.get() < inputs.size()) {
+                if (runs.size() < MAX_CONCURRENT_READS) {
+                    runs.add(CompletableFuture.runAsync(loadRemaining, THREADS));
+                } else if (EXTRA_THREAD_PERMITS.tryAcquire()) {
+                    runs.add(CompletableFuture.runAsync(loadRemaining, THREADS)
+                            .whenComplete((_, _) -> EXTRA_THREAD_PERMITS.release()));
+                } else {
+                    break;
+                }
+            }
+            var _ = BackgroundIo.awaitCancellably(CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new)));
         } finally {
             nextIndex.set(inputs.size());
         }
-        return IntStream.range(0, inputs.size()).mapToObj(index -> BackgroundIo.await(results.get(index))).toList();
+        return IntStream.range(0, inputs.size())
+                .mapToObj(index -> BackgroundIo.await(results.get(index)))
+                .toList();
     }
 
     /** Applies {@code loader} to each input on virtual threads, and returns the results in order. No call outlives this method. */

@@ -1,7 +1,8 @@
 package dev.bobbin.spi.io;
 
-import java.util.function.Supplier;
 import java.util.Optional;
+import java.util.function.Supplier;
+
 /** A planning job's right to use a CPU, which another job gets while this one waits for a catalog or for storage. */
 public abstract class PlanningSlot {
     private static final ScopedValue<Optional<PlanningSlot>> CURRENT = ScopedValue.newInstance();

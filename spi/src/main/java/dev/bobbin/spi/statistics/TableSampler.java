@@ -1,7 +1,5 @@
 package dev.bobbin.spi.statistics;
 
-import dev.bobbin.spi.io.LoadLocks;
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,12 +12,14 @@ import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.core.vector.VectorBuilder;
+import dev.bobbin.spi.io.LoadLocks;
 import dev.bobbin.spi.io.ParallelLoader;
 import dev.bobbin.spi.scan.ColumnSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -90,7 +90,8 @@ public final class TableSampler {
         return sample != null
                 ? sample
                 : loadLocks.callLocked(column, () -> {
-                    ColumnSample loaded = Objects.requireNonNullElseGet(samples.get(column), () -> loader.apply(column));
+                    ColumnSample loaded =
+                            Objects.requireNonNullElseGet(samples.get(column), () -> loader.apply(column));
                     samples.put(column, loaded);
                     return loaded;
                 });

@@ -1,14 +1,11 @@
 package dev.bobbin.connectors.iceberg.scan;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.bobbin.plan.node.Pushdown;
-import dev.bobbin.spi.FilterResult;
-import dev.bobbin.spi.io.PlanningSlot;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.RowLineage;
@@ -25,12 +22,15 @@ import dev.bobbin.formats.parquet.FooterCache;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ColumnBounds;
 import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.FilterResult;
 import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.io.PlanningSlot;
 import dev.bobbin.spi.scan.ColumnRange;
 import dev.bobbin.spi.scan.PartitionPruner;
 import dev.bobbin.spi.split.ListedSplit;
@@ -106,7 +106,8 @@ public final class IcebergSnapshot implements TableContents {
     private final @Nullable ManifestSelection selection;
     private final Cache<ManifestSelection, IcebergSnapshot> selections = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_FILE_COUNT)
-            .weigher((ManifestSelection key, IcebergSnapshot _) -> Ints.saturatedCast(SELECTION_WEIGHT + key.countFiles()))
+            .weigher((ManifestSelection key, IcebergSnapshot _) ->
+                    Ints.saturatedCast(SELECTION_WEIGHT + key.countFiles()))
             .build();
     private final TableMetadata metadata;
     private final SnapshotDescriptor descriptor;
@@ -130,11 +131,31 @@ public final class IcebergSnapshot implements TableContents {
             FooterCache footers,
             CatalogCalls calls,
             Predicate<String> includesFile) {
-        this(name, metadata, descriptor, reader, storage, footers, calls, includesFile, reader.createScanner(descriptor), null);
+        this(
+                name,
+                metadata,
+                descriptor,
+                reader,
+                storage,
+                footers,
+                calls,
+                includesFile,
+                reader.createScanner(descriptor),
+                null);
     }
 
     /** @param selection null for all data manifests */
-    private IcebergSnapshot(String name, TableMetadata metadata, SnapshotDescriptor descriptor, SplitReader reader, FileStorage storage, FooterCache footers, CatalogCalls calls, Predicate<String> includesFile, ManifestScanner manifests, @Nullable ManifestSelection selection) {
+    private IcebergSnapshot(
+            String name,
+            TableMetadata metadata,
+            SnapshotDescriptor descriptor,
+            SplitReader reader,
+            FileStorage storage,
+            FooterCache footers,
+            CatalogCalls calls,
+            Predicate<String> includesFile,
+            ManifestScanner manifests,
+            @Nullable ManifestSelection selection) {
         this.selection = selection;
         this.includesFile = includesFile;
         this.name = name;
@@ -171,7 +192,9 @@ public final class IcebergSnapshot implements TableContents {
 
     @Override
     public Optional<FilterResult<TableContents>> applyFilter(Session session, Pushdown.Selection filter) {
-        return isLarge() ? pruneManifests(session, filter).map(pruned -> new FilterResult<>(pruned, Expression.TRUE)) : Optional.empty();
+        return isLarge()
+                ? pruneManifests(session, filter).map(pruned -> new FilterResult<>(pruned, Expression.TRUE))
+                : Optional.empty();
     }
 
     @Override
@@ -184,19 +207,34 @@ public final class IcebergSnapshot implements TableContents {
     }
 
     Optional<TableContents> pruneManifests(Session session, Pushdown.Selection filter) {
-        var translated = new IcebergFilters(schema.asStruct(), filter.columns(), ZoneId.of(session.timeZone())).translateFilter(filter.predicate());
+        var translated = new IcebergFilters(schema.asStruct(), filter.columns(), ZoneId.of(session.timeZone()))
+                .translateFilter(filter.predicate());
         return retainManifests(readManifests(() -> manifests.selectManifests(translated)));
     }
 
     Optional<TableContents> limitManifests(Pushdown.RowLimit limit) {
-        return readManifests(manifests::hasDeleteManifests) ? Optional.empty() : retainManifests(manifests.listManifests().retainFirstRows(limit.rowCount()));
+        return readManifests(manifests::hasDeleteManifests)
+                ? Optional.empty()
+                : retainManifests(manifests.listManifests().retainFirstRows(limit.rowCount()));
     }
 
     /** Returns empty if {@code retained} has most of the files, since the summary of the whole snapshot also serves other queries. */
     private Optional<TableContents> retainManifests(ManifestSelection retained) {
         return retained.countFiles() > manifests.listManifests().countFiles() / 2
                 ? Optional.empty()
-                : Optional.of(selections.get(retained, _ -> new IcebergSnapshot(name, metadata, descriptor, reader, storage, footers, calls, includesFile, manifests, retained)));
+                : Optional.of(selections.get(
+                        retained,
+                        _ -> new IcebergSnapshot(
+                                name,
+                                metadata,
+                                descriptor,
+                                reader,
+                                storage,
+                                footers,
+                                calls,
+                                includesFile,
+                                manifests,
+                                retained)));
     }
 
     private <T> T readManifests(Supplier<T> read) {
@@ -332,20 +370,24 @@ public final class IcebergSnapshot implements TableContents {
         return readManifests(() -> {
             List<FileSplits> files = new ArrayList<>();
             List<DataFile> batch = new ArrayList<>();
-            manifests.forEachFile(Objects.requireNonNullElseGet(selection, manifests::listManifests), filter, includesStatistics, task -> {
-                if (!includesFile.test(task.file().location())) {
-                    return;
-                }
-                files.add(new FileSplits(
-                        task.file().recordCount(),
-                        SplitPlanner.createSplits(schema, task, manifests),
-                        FileBucket.listBuckets(task)));
-                batch.add(task.file());
-                if (batch.size() == FILES_PER_BATCH) {
-                    batchObserver.accept(batch);
-                    batch.clear();
-                }
-            });
+            manifests.forEachFile(
+                    Objects.requireNonNullElseGet(selection, manifests::listManifests),
+                    filter,
+                    includesStatistics,
+                    task -> {
+                        if (!includesFile.test(task.file().location())) {
+                            return;
+                        }
+                        files.add(new FileSplits(
+                                task.file().recordCount(),
+                                SplitPlanner.createSplits(schema, task, manifests),
+                                FileBucket.listBuckets(task)));
+                        batch.add(task.file());
+                        if (batch.size() == FILES_PER_BATCH) {
+                            batchObserver.accept(batch);
+                            batch.clear();
+                        }
+                    });
             batchObserver.accept(batch);
             files.sort(Comparator.comparing(file -> file.getFile().location()));
             return files;

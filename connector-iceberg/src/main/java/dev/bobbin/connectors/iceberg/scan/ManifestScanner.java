@@ -1,9 +1,5 @@
 package dev.bobbin.connectors.iceberg.scan;
 
-import dev.bobbin.spi.ReadLatency;
-import org.apache.iceberg.CatalogProperties;
-import dev.bobbin.filesystem.RoutingStorage;
-import dev.bobbin.connectors.iceberg.StorageFileIo;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,8 +10,11 @@ import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.connectors.iceberg.LibraryThreads;
 import dev.bobbin.connectors.iceberg.ManifestEntries;
 import dev.bobbin.connectors.iceberg.NameHistory;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.filesystem.RoutingStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
+import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +35,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
@@ -54,7 +54,6 @@ import org.apache.iceberg.TableScan;
 import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
-import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
@@ -143,7 +142,10 @@ public final class ManifestScanner {
 
     /** The library reads about one manifest for each core at once, so those on an object store are first loaded into its cache, if they fit. */
     private void prefetchManifests(ManifestSelection selection, Expression filter) {
-        if (selection.manifests().size() <= LibraryThreads.COUNT || RoutingStorage.getReadLatency(selection.manifests().getFirst().path()) != ReadLatency.NETWORK) {
+        if (selection.manifests().size() <= LibraryThreads.COUNT
+                || RoutingStorage.getReadLatency(
+                                selection.manifests().getFirst().path())
+                        != ReadLatency.NETWORK) {
             return;
         }
         List<ManifestFile> missing = selection.retainMatching(filter, specsById.get()).manifests().stream()
@@ -152,18 +154,24 @@ public final class ManifestScanner {
                         && !prefetchedLocations.contains(manifest.path()))
                 .toList();
         if (missing.stream().mapToLong(ManifestFile::length).sum() <= StorageFileIo.MANIFEST_CACHE_BYTES / 2) {
-            prefetchedLocations.addAll(ParallelLoader.loadCancellably(missing, MAX_CONCURRENT_MANIFEST_REQUESTS, manifest -> {
-                try (var reader = ManifestFiles.read(manifest, files, specsById.get()); var _ = reader.iterator()) {
-                    return manifest.path();
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            }));
+            prefetchedLocations.addAll(ParallelLoader.loadCancellably(
+                    missing, MAX_CONCURRENT_MANIFEST_REQUESTS, manifest -> {
+                        try (var reader = ManifestFiles.read(manifest, files, specsById.get());
+                                var _ = reader.iterator()) {
+                            return manifest.path();
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    }));
         }
     }
 
     /** Reads only the data manifests of {@code selection}. */
-    void forEachFile(ManifestSelection selection, Expression filter, boolean includesStatistics, Consumer<FileScanTask> consumer) {
+    void forEachFile(
+            ManifestSelection selection,
+            Expression filter,
+            boolean includesStatistics,
+            Consumer<FileScanTask> consumer) {
         if (snapshot == null) {
             return;
         }
@@ -248,7 +256,8 @@ public final class ManifestScanner {
             return Set.of();
         }
         Map<Integer, PartitionSpec> specs = specsById.get();
-        List<ManifestFile> manifests = listManifests().retainMatching(filter, specs).manifests();
+        List<ManifestFile> manifests =
+                listManifests().retainMatching(filter, specs).manifests();
         return importedMetrics.findMismatchedIds(descriptor, manifests, specs);
     }
 

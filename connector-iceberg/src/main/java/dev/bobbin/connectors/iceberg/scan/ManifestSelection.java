@@ -1,16 +1,16 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
-import com.google.common.reflect.Reflection;
-import java.lang.reflect.InvocationTargetException;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ManifestEvaluator;
 
 /** Some data manifests of a snapshot, in the order of its manifest list. Selecting them reads none. */
 record ManifestSelection(List<ManifestFile> manifests) {
@@ -18,7 +18,11 @@ record ManifestSelection(List<ManifestFile> manifests) {
     ManifestSelection retainMatching(Expression filter, Map<Integer, PartitionSpec> specsById) {
         Map<Integer, ManifestEvaluator> evaluators = new HashMap<>();
         return new ManifestSelection(manifests.stream()
-                .filter(manifest -> evaluators.computeIfAbsent(manifest.partitionSpecId(), id -> ManifestEvaluator.forRowFilter(filter, specsById.get(id), true)).eval(manifest))
+                .filter(manifest -> evaluators
+                        .computeIfAbsent(
+                                manifest.partitionSpecId(),
+                                id -> ManifestEvaluator.forRowFilter(filter, specsById.get(id), true))
+                        .eval(manifest))
                 .toList());
     }
 
@@ -27,7 +31,8 @@ record ManifestSelection(List<ManifestFile> manifests) {
         int end = 0;
         for (long missingCount = rowCount; missingCount > 0 && end < manifests.size(); end++) {
             ManifestFile manifest = manifests.get(end);
-            missingCount -= Objects.requireNonNullElse(manifest.addedRowsCount(), 0L) + Objects.requireNonNullElse(manifest.existingRowsCount(), 0L);
+            missingCount -= Objects.requireNonNullElse(manifest.addedRowsCount(), 0L)
+                    + Objects.requireNonNullElse(manifest.existingRowsCount(), 0L);
         }
         return new ManifestSelection(manifests.subList(0, end));
     }
@@ -35,7 +40,8 @@ record ManifestSelection(List<ManifestFile> manifests) {
     /** Format version 1 may omit the counts, which then count as 0. */
     long countFiles() {
         return manifests.stream()
-                .mapToLong(manifest -> (long) Objects.requireNonNullElse(manifest.addedFilesCount(), 0) + Objects.requireNonNullElse(manifest.existingFilesCount(), 0))
+                .mapToLong(manifest -> (long) Objects.requireNonNullElse(manifest.addedFilesCount(), 0)
+                        + Objects.requireNonNullElse(manifest.existingFilesCount(), 0))
                 .sum();
     }
 

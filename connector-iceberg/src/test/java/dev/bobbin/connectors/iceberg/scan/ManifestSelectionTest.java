@@ -1,30 +1,31 @@
 package dev.bobbin.connectors.iceberg.scan;
 
-import java.util.stream.IntStream;
-import java.util.Optional;
-import dev.bobbin.testkit.Scans;
-import dev.bobbin.core.type.SimpleType;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.bobbin.connectors.iceberg.Lakehouse;
-import dev.bobbin.core.vector.Value;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeEach;
 import dev.bobbin.core.type.Column;
-import dev.bobbin.spi.write.SaveMode;
-import java.util.List;
-import dev.bobbin.spi.TableContents;
-import java.util.Map;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.StoredTable;
-import org.junit.jupiter.api.Test;
-import dev.bobbin.plan.expression.Operators;
-import java.nio.file.Path;
-import static org.assertj.core.api.Assertions.assertThat;
-import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableContents;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The table has one manifest for each of six days, with ten rows each. */
 class ManifestSelectionTest {
-    private static final List<Column> COLUMNS = List.of(new Column("day", SimpleType.BIGINT), new Column("id", SimpleType.BIGINT));
+    private static final List<Column> COLUMNS =
+            List.of(new Column("day", SimpleType.BIGINT), new Column("id", SimpleType.BIGINT));
 
     private Lakehouse lake;
 
@@ -48,14 +49,21 @@ class ManifestSelectionTest {
 
     @Test
     void limitKeepsEnoughManifestsAndCountsNoRemovedFile() {
-        lake.execute(lake.prepareDelete("t", TestPredicates.compare(Operators.EQUAL, 0, SimpleType.BIGINT, Value.of(5))));
+        lake.execute(
+                lake.prepareDelete("t", TestPredicates.compare(Operators.EQUAL, 0, SimpleType.BIGINT, Value.of(5))));
 
-        assertThat(readRows(getSnapshot().limitManifests(new Pushdown.RowLimit(11)).orElseThrow())).hasSize(20);
+        assertThat(readRows(
+                        getSnapshot().limitManifests(new Pushdown.RowLimit(11)).orElseThrow()))
+                .hasSize(20);
         assertThat(getSnapshot().limitManifests(new Pushdown.RowLimit(51))).isEmpty();
     }
 
     private Optional<TableContents> pruneManifests(String operator, int day) {
-        return getSnapshot().pruneManifests(Scans.SESSION, new Pushdown.Selection(COLUMNS, TestPredicates.compare(operator, 0, SimpleType.BIGINT, Value.of(day))));
+        return getSnapshot()
+                .pruneManifests(
+                        Scans.SESSION,
+                        new Pushdown.Selection(
+                                COLUMNS, TestPredicates.compare(operator, 0, SimpleType.BIGINT, Value.of(day))));
     }
 
     private IcebergSnapshot getSnapshot() {
@@ -67,6 +75,8 @@ class ManifestSelectionTest {
     }
 
     private static List<List<Value>> createRows(int day) {
-        return IntStream.range(0, 10).<List<Value>>mapToObj(id -> List.of(Value.of(day), Value.of(id))).toList();
+        return IntStream.range(0, 10)
+                .<List<Value>>mapToObj(id -> List.of(Value.of(day), Value.of(id)))
+                .toList();
     }
 }
