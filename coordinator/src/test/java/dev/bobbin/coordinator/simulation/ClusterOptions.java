@@ -45,6 +45,9 @@ final class ClusterOptions {
     double attemptFailureRate;
     double stragglerRate;
 
+    /** The part of its time in which an attempt reads its input. Its reported fraction is 1 from then on. */
+    double inputTimeFraction = 1;
+
     /** Whether a straggler reports full use of its CPU, as on a throttled machine, instead of a tenth. */
     boolean stragglersUseCpu;
     /** Whether log entries pass through their encoding, which is slow. */

@@ -114,6 +114,8 @@ final class SimulatedWorker extends SimulatedProcess {
     boolean threadsStuck;
 
     int slowdown = 1;
+    /** Multiplies the time of each attempt. It models the machine's hardware, whereas {@code slowdown} models a fault. */
+    double timeFactor = 1;
     /** The fraction of its time that an attempt reports as spent waiting for the spool. */
     double blockedFraction;
 
@@ -281,7 +283,8 @@ final class SimulatedWorker extends SimulatedProcess {
         attempts.forEach((attemptId, attempt) -> {
             long elapsedMillis = attempt.started ? events.getMillis() - attempt.startMillis : 0;
             long activeMillis = stalled ? 0 : Math.min(elapsedMillis, attempt.durationMillis);
-            double fraction = Math.min(1, (double) activeMillis / Math.max(1, attempt.durationMillis));
+            double fraction =
+                    Math.min(1, activeMillis / Math.max(1, cluster.options.inputTimeFraction * attempt.durationMillis));
             long cpuMillis = attempt.starved ? activeMillis / STRAGGLER_SLOWDOWN : activeMillis;
             progress.add(new AttemptProgress(
                     attemptId,
@@ -315,9 +318,10 @@ final class SimulatedWorker extends SimulatedProcess {
     private void startAttempt(Attempt attempt) {
         AttemptId attemptId = attempt.command.attemptId();
         StageSpec stage = getStage(attemptId.taskId());
-        long plannedMillis = stage.taskMillis()
+        long plannedMillis = Math.round(timeFactor
+                * stage.taskMillis()
                 * stage.scale().applyAsLong(attemptId.taskId().taskIndex())
-                * slowdown;
+                * slowdown);
         attempt.started = true;
         attempt.startMillis = events.getMillis();
         attempt.durationMillis =

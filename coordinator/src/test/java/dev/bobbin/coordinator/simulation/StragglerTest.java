@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Speculation and restarts for slow attempts. All times are simulated, so they are exact. */
 class StragglerTest {
@@ -143,6 +144,62 @@ class StragglerTest {
         cluster.runUntilDone(client);
 
         assertThat(client.status.statistics().speculativeAttemptCount()).isZero();
+    }
+
+    /** The attempt would take 15 to 19 s. It is below four times its expected time, and may have read all of its input. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.2, 1})
+    void idleThreadDuplicatesTheAttemptThatWouldEndLast(double inputTimeFraction) {
+        options.workerCount = 12;
+        options.threadCount = 1;
+        options.inputTimeFraction = inputTimeFraction;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.workers.getFirst().timeFactor = 3;
+
+        assertThat(cluster.measureQueryMillis(cluster.submit(QuerySpec.createChain(1, 12, 5000))))
+                .isLessThan(13_000);
+        assertThat(cluster.startedAttempts).hasSize(13);
+    }
+
+    @Test
+    void speculativeAttemptRunsOnTheFastestIdleWorker() {
+        options.workerCount = 12;
+        options.threadCount = 1;
+        options.properties.put("scheduler.short-query-cpu-time", "0s");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedWorker fastest = cluster.workers.get(5);
+        fastest.timeFactor = 0.6;
+        cluster.runUntilDone(cluster.submit(QuerySpec.createChain(1, 120, 1000)));
+
+        for (int queryIndex = 0; queryIndex < 5; queryIndex++) {
+            cluster.startedAttempts.clear();
+            options.stragglerRate = 1;
+            SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 5000));
+            cluster.events.runUntil("an attempt", 10_000, () -> cluster.startedAttempts.size() == 1);
+            options.stragglerRate = 0;
+            cluster.runUntilDone(client);
+
+            assertThat(cluster.startedAttempts)
+                    .map(SimulatedCluster.StartedAttempt::worker)
+                    .hasSize(2)
+                    .contains(fastest);
+        }
+    }
+
+    @Test
+    void replacementsForASilentRackDoNotCountAsSpeculativeAttempts() {
+        options.workerCount = 12;
+        options.rackCount = 6;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.workers.get(1).slowdown = 100;
+        cluster.submit(QuerySpec.createChain(1, 12, 3000));
+        cluster.events.runFor(500);
+        cluster.workers.get(0).crash(false);
+        cluster.workers.get(6).crash(false);
+        cluster.events.runFor(4500);
+
+        // Both replacements are still running, and the stage's limit is two speculative attempts.
+        assertThat(cluster.startedAttempts).hasSize(12 + 2 + 1);
     }
 
     @Test

@@ -16,6 +16,8 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolEndpoint;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,7 @@ final class AttemptRun {
     private final RemoteWorker worker;
     private final Assignment assignment;
     private final long assignmentMillis;
+    private final List<AttemptProgress> progressSamples = new ArrayList<>(0);
     private SlotClass slotClass;
     private Phase phase = Phase.QUEUED;
     private long startMillis;
@@ -171,6 +174,11 @@ final class AttemptRun {
         return progress;
     }
 
+    /** Returns its first report for each point of the {@link ProgressCurve} that has one. */
+    List<AttemptProgress> getProgressSamples() {
+        return Collections.unmodifiableList(progressSamples);
+    }
+
     /** Extrapolates the attempt's own progress, or else uses the stage's mean. It is infinite if neither is known. */
     double estimateRemainingMillis() {
         if (progress.fraction() > 0) {
@@ -206,6 +214,10 @@ final class AttemptRun {
         recentCpuShare = (double) cpuDeltaMillis
                 / Math.max(1, reported.elapsedMillis() - reported.blockedMillis() - getUnblockedMillis());
         progress = reported;
+        if (ProgressCurve.getPointIndex(reported)
+                > (progressSamples.isEmpty() ? -1 : ProgressCurve.getPointIndex(progressSamples.getLast()))) {
+            progressSamples.add(reported);
+        }
         getStage().addRunningCpuMillis(cpuDeltaMillis);
     }
 

@@ -10,7 +10,8 @@ import java.util.stream.Collectors;
 
 /**
  * Duplicates or restarts each attempt that gets little CPU time, or is slow for its input size, so that skew is not mistaken
- * for a slow machine. {@code journal/stragglers.md} has what each rule gains.
+ * for a slow machine. Idle threads also duplicate the tasks that {@link StageTail} selects.
+ * {@code journal/stragglers.md} has what each rule gains.
  */
 final class Speculator {
     private static final double MIN_SLOWDOWN = 2;
@@ -54,10 +55,11 @@ final class Speculator {
 
     void replaceStragglers(StageRun stage) {
         StageSpeed stageSpeed = new StageSpeed(stage);
-        long speculativeCount = stage.getQueue(TaskQueue.REPEATED).size()
-                + stage.getAttempts().stream()
-                        .filter(attempt -> attempt.getAssignment().speculative())
-                        .count();
+        long speculativeCount = stage.getAttempts().stream()
+                .map(AttemptRun::getTask)
+                .filter(TaskRun::isDuplicated)
+                .distinct()
+                .count();
         long speculationLimit = Math.ceilDiv(stage.getState().getTaskCount(), SPECULATION_LIMIT_DIVISOR);
         long minAgeMillis =
                 context.getSettings().speculationMinMillis() / (hasIdleThread(stage) ? IDLE_MIN_TIME_DIVISOR : 1);
@@ -80,6 +82,21 @@ final class Speculator {
                 attempts.cancelAttempt(attempt);
             } else {
                 attempt.getTask().requestSpeculativeAttempt();
+                context.requestPass();
+            }
+        }
+        if (!sharedStall && speculativeCount < speculationLimit) {
+            duplicateLastTasks(stage, speculationLimit - speculativeCount, minAgeMillis);
+        }
+    }
+
+    private void duplicateLastTasks(StageRun stage, long maxCount, long minAgeMillis) {
+        if (stage.countQueuedTasks() > 0 || !stage.getPredictor().hasWinner()) {
+            return;
+        }
+        for (TaskRun task : StageTail.selectTasks(stage, workers.listIdleWorkers(), maxCount, context.getMillis())) {
+            if (context.getMillis() - task.getAttempts().getFirst().getStartMillis() >= minAgeMillis) {
+                task.requestSpeculativeAttempt();
                 context.requestPass();
             }
         }

@@ -24,6 +24,7 @@ final class StageRun {
     private final int workerCount;
     private final DescriptorSender descriptors;
     private final InlineCopies inlineCopies = new InlineCopies();
+    private final FinishPredictor predictor = new FinishPredictor();
     private final Map<TaskQueue, Set<TaskRun>> queues = new EnumMap<>(TaskQueue.class);
     private final Set<AttemptRun> attempts = new LinkedHashSet<>();
     private final Set<TaskRun> committingTasks = new LinkedHashSet<>();
@@ -72,6 +73,10 @@ final class StageRun {
 
     InlineCopies getInlineCopies() {
         return inlineCopies;
+    }
+
+    FinishPredictor getPredictor() {
+        return predictor;
     }
 
     DescriptorSender getDescriptors() {

@@ -178,7 +178,16 @@ final class TaskDispatcher {
 
     private boolean dispatchQueuedTask(TaskRun task, TaskQueue queue) {
         return (queue == TaskQueue.INTERRUPTED && dispatchToRecoverySlot(task))
+                || (task.isDuplicated() && dispatchToFastestIdleWorker(task))
                 || dispatchToSlot(task, policy.selectSlotClass(task.getStage()), selectWorkers(task));
+    }
+
+    private boolean dispatchToFastestIdleWorker(TaskRun task) {
+        RemoteWorker fastest = workers.listIdleWorkers().stream()
+                .filter(selectWorkers(task))
+                .findFirst()
+                .orElse(null);
+        return fastest != null && dispatchToSlot(task, policy.selectSlotClass(task.getStage()), fastest::equals);
     }
 
     private boolean dispatchToSlot(TaskRun task, SlotClass slotClass, Predicate<RemoteWorker> acceptable) {
@@ -247,10 +256,12 @@ final class TaskDispatcher {
                 spoolNodes));
     }
 
-    /** Moves attempts that wait in the queue of a busy worker to workers that have an idle thread. */
+    /** Moves attempts that wait in the queue of a busy worker to workers that have an idle thread, the fastest first. */
     private void moveQueuedAttempts() {
-        while (!workers.getActive().isEmpty() && workers.getActive().first().getLoad() < 1) {
-            RemoteWorker idle = workers.getActive().first();
+        while (!workers.getActive().isEmpty()
+                && workers.getActive().first().getLoad() < 1
+                && workers.getActive().last().getLoad() > 1) {
+            RemoteWorker idle = workers.listIdleWorkers().getFirst();
             AttemptRun attempt = findMovableAttempt(idle).orElse(null);
             if (attempt == null) {
                 return;

@@ -211,6 +211,11 @@ final class TaskRun {
         return targetAttemptCount <= countHealthyAttempts();
     }
 
+    /** Returns whether it has or awaits a speculative attempt. The replacement of an attempt on a silent worker is not one. */
+    boolean isDuplicated() {
+        return targetAttemptCount > 1 || (attempts.size() > 1 && countHealthyAttempts() > 1);
+    }
+
     void requestSpeculativeAttempt() {
         targetAttemptCount = countHealthyAttempts() + 1;
         requeueIfNeeded();

@@ -22,12 +22,22 @@ public final class RemoteWorker {
         }
     }
 
+    /** The weight of a new sample in the geometric moving average {@code timeFactor}. */
+    private static final double TIME_FACTOR_WEIGHT = 0.2;
+
+    /** Samples are relative to the other workers' factors, so without this decay toward 1 all factors could drift together. */
+    private static final double TIME_FACTOR_DECAY = 0.02;
+
+    /** Bounds each sample and its reciprocal, because a task can be expensive or cheap for its input size. */
+    private static final double MAX_TIME_FACTOR = 4;
+
     private final WorkerInfo info;
     private final Peer<WorkerControlMessage> peer;
     private final Multiset<SlotClass> usedSlots = EnumMultiset.create(SlotClass.class);
     private int longRunningCount;
     private final Map<String, Long> lastFailureMillisByErrorName = new HashMap<>();
     private int consecutiveBlockedCount;
+    private double timeFactor = 1;
     private Phase phase = Phase.RESPONSIVE;
     private boolean shuttingDown;
     private long startMillis;
@@ -84,6 +94,16 @@ public final class RemoteWorker {
     /** Returns the number of attempts for each thread. */
     public double getLoad() {
         return (double) getAttemptCount() / info.threadCount();
+    }
+
+    /** Returns the time of its recent winners, relative to that of other winners with the same stage and input size. */
+    public double getTimeFactor() {
+        return timeFactor;
+    }
+
+    public void recordTimeFactor(double sample) {
+        timeFactor *= StrictMath.pow(Math.clamp(sample, 1 / MAX_TIME_FACTOR, MAX_TIME_FACTOR), TIME_FACTOR_WEIGHT)
+                / StrictMath.pow(timeFactor, TIME_FACTOR_WEIGHT + TIME_FACTOR_DECAY);
     }
 
     /** Returns when any of its attempts last made progress. */

@@ -73,6 +73,14 @@ public final class WorkerPool {
         return Collections.unmodifiableNavigableSet(active);
     }
 
+    /** Returns the active workers that have an idle thread, the fastest first. */
+    public List<RemoteWorker> listIdleWorkers() {
+        return active.stream()
+                .takeWhile(worker -> worker.getLoad() < 1)
+                .sorted(Comparator.comparingDouble(RemoteWorker::getTimeFactor))
+                .toList();
+    }
+
     /** Returns the number of threads of the registered workers. */
     public int getThreadCount() {
         return threadCount;
