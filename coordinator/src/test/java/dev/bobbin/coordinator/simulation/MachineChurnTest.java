@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.simulation;
 
+import dev.bobbin.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
@@ -118,6 +119,38 @@ class MachineChurnTest {
         assertFinishesWithoutRetryOrRecomputation(cluster, client);
     }
 
+    /** The notice is too short to copy the running query's output, which can be recomputed. */
+    @Test
+    void resultsAreCopiedBeforeTheOutputOfRunningQueries() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient finished = cluster.submit(QuerySpec.createChain(1, 60, 10));
+        cluster.runUntilDone(finished);
+        startReader(cluster, 600, MEGABYTE);
+        options.spoolBytesPerSecond = MEGABYTE;
+
+        List<SimulatedSpoolNode> stopping = cluster.spoolNodes.subList(0, 2);
+        stopping.forEach(node -> node.terminate(NOTICE_MILLIS));
+        stopping.forEach(MachineChurnTest::awaitStop);
+
+        assertThat(cluster.getWinners())
+                .filteredOn(winner -> winner.attemptId().taskId().queryId().equals(finished.queryId))
+                .hasSize(60)
+                .allMatch(result -> cluster.readObject(cluster.workers.getFirst(), result).isPresent());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 600})
+    void slowTargetDoesNotDelayTheCopiesBeyondTheNotice(int objectCount) {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = startReader(cluster, objectCount, MEGABYTE);
+        cluster.spoolNodes.getLast().busyUntilMillis = cluster.events.getMillis() + 60_000;
+
+        List<SimulatedSpoolNode> stopping = cluster.spoolNodes.subList(0, 2);
+        stopping.forEach(node -> node.terminate(NOTICE_MILLIS));
+
+        assertFinishesWithoutRetryOrRecomputation(cluster, client);
+    }
+
     @ParameterizedTest
     @MethodSource("listSeeds")
     void replacementOfEveryMachineWithNoticeRecomputesNothing(int seed) {
@@ -150,10 +183,21 @@ class MachineChurnTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void queriesSurviveTheKillOfOneOfThreeWorkersEveryTenSeconds(int victimCount) {
+        assertQueriesSurviveKills(victimCount, 15_000);
+    }
+
+    /** Each worker lives for 29 s, so a task that starts on a new one would end in time. */
+    @Test
+    @ExpectedFailure("long-tasks-exhaust-retries")
+    void tasksThatNeedMostOfAWorkersLifetimeSurviveKills() {
+        assertQueriesSurviveKills(3, 22_000);
+    }
+
+    private void assertQueriesSurviveKills(int victimCount, long taskMillis) {
         options.workerCount = 3;
         assertThat(IntStream.range(0, 10).mapToObj(seed -> {
                     SimulatedCluster cluster = SimulatedCluster.start(options, seed);
-                    SimulatedClient client = cluster.submit(QuerySpec.createChain(2, 40, 15_000));
+                    SimulatedClient client = cluster.submit(QuerySpec.createChain(2, 40, taskMillis));
                     for (int killCount = 0; killCount < 200 && !client.isDone(); killCount++) {
                         cluster.events.runFor(9000);
                         SimulatedWorker victim = cluster.workers.get(killCount % victimCount);
@@ -218,11 +262,12 @@ class MachineChurnTest {
     }
 
     private static SimulatedClient startReader(SimulatedCluster cluster, int objectCount, long objectBytes) {
+        int expectedCount = cluster.getWinners().size() + objectCount;
         SimulatedClient client = cluster.submit(QuerySpec.of(
                 StageSpec.of(0, objectCount, List.of(), 10).withOutputBytes(objectBytes),
                 StageSpec.of(1, 1, List.of(0), 120_000)));
         cluster.events.runUntil(
-                "the first stage", 600_000, () -> cluster.getWinners().size() == objectCount);
+                "the first stage", 600_000, () -> cluster.getWinners().size() == expectedCount);
         cluster.events.runFor(1000);
         return client;
     }

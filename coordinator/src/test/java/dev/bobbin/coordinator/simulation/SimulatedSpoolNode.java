@@ -91,7 +91,7 @@ final class SimulatedSpoolNode extends SimulatedProcess implements ReplicaCatalo
     private ReplicaCatalog<Replica> catalog;
     long positionSyncMillis;
     LogPosition savedPosition;
-    private long busyUntilMillis;
+    long busyUntilMillis;
     private long highestTerm;
     private Command currentCommand;
 

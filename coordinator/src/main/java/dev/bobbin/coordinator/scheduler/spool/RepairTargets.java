@@ -17,21 +17,29 @@ final class RepairTargets {
 
     private static final long MIN_BYTES_PER_MILLISECOND = 5_000;
 
+    /** These replace the two above for a queue with an urgent copy, if another target is idle or faster. */
+    private static final long URGENT_BASE_TIMEOUT_MILLIS = 3000;
+
+    private static final long URGENT_MIN_BYTES_PER_MILLISECOND = 100_000;
+
     private static final class CopyQueue {
         final Map<AttemptId, Long> sizesBytes = new HashMap<>();
 
         /** The copies that were given to another target, and that this one may still finish first. */
         final Set<AttemptId> overdueObjectIds = new HashSet<>();
 
+        boolean urgent;
         long lastProgressMillis;
         long avoidedUntilMillis = Long.MIN_VALUE;
     }
 
     private final LeaderContext context;
+    private final SpoolNodes nodes;
     private final Map<RemoteSpoolNode, CopyQueue> queues = new HashMap<>();
 
-    RepairTargets(LeaderContext context) {
+    RepairTargets(LeaderContext context, SpoolNodes nodes) {
         this.context = context;
+        this.nodes = nodes;
     }
 
     boolean isFull(RemoteSpoolNode target) {
@@ -46,9 +54,15 @@ final class RepairTargets {
     void addCopy(RemoteSpoolNode target, SavedObject object) {
         CopyQueue queue = getQueue(target);
         if (queue.sizesBytes.isEmpty()) {
+            queue.urgent = false;
             queue.lastProgressMillis = context.getMillis();
         }
         queue.sizesBytes.put(object.attemptId(), object.sizeBytes());
+    }
+
+    /** Shortens the target's timeout until its queue is empty. */
+    void markUrgent(RemoteSpoolNode target) {
+        getQueue(target).urgent = true;
     }
 
     void removeCopy(RemoteSpoolNode target, AttemptId objectId) {
@@ -88,14 +102,25 @@ final class RepairTargets {
                 queue.sizesBytes.clear();
             }
         });
+        queues.keySet().removeIf(target -> nodes.find(target.getId()).isEmpty());
         return objectIds;
     }
 
     private boolean isOverdue(CopyQueue queue) {
         long totalBytes =
                 queue.sizesBytes.values().stream().mapToLong(Long::longValue).sum();
+        long urgentDeadlineMillis = queue.lastProgressMillis + URGENT_BASE_TIMEOUT_MILLIS + totalBytes / URGENT_MIN_BYTES_PER_MILLISECOND;
         return context.getMillis() - queue.lastProgressMillis
-                >= BASE_TIMEOUT_MILLIS + totalBytes / MIN_BYTES_PER_MILLISECOND;
+                >= BASE_TIMEOUT_MILLIS + totalBytes / MIN_BYTES_PER_MILLISECOND
+                || (queue.urgent && context.getMillis() >= urgentDeadlineMillis && hasFasterTarget(urgentDeadlineMillis));
+    }
+
+    /** Returns whether a node that is not avoided is idle, or has made progress since {@code startMillis}. */
+    private boolean hasFasterTarget(long startMillis) {
+        return nodes.getWritable().stream()
+                .map(node -> queues.getOrDefault(node, new CopyQueue()))
+                .anyMatch(queue -> context.getMillis() >= queue.avoidedUntilMillis
+                        && (queue.sizesBytes.isEmpty() || queue.lastProgressMillis >= startMillis));
     }
 
     private CopyQueue getQueue(RemoteSpoolNode target) {

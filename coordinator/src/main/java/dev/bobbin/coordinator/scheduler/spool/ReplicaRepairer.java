@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.spool;
 
+import java.util.ArrayList;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogRecord.ReplicaAdded;
@@ -47,6 +48,10 @@ final class ReplicaRepairer {
     private final AbsentObjects absentObjects;
     private final ReadFailures readFailures;
     private final Deque<AttemptId> objectsToRepair = new ArrayDeque<>();
+
+    /** The results that the present scan evacuates. They cannot be recomputed, so they precede all other copies. */
+    private final List<SavedObject> resultsToEvacuate = new ArrayList<>();
+
     /** The target of each object that is being copied, until the new replica is in the log. */
     private final Map<AttemptId, RemoteSpoolNode> repairTargets = new LinkedHashMap<>();
 
@@ -81,7 +86,7 @@ final class ReplicaRepairer {
         this.placement = placement;
         this.delayPolicy = delayPolicy;
         this.readFailures = readFailures;
-        this.targets = new RepairTargets(context);
+        this.targets = new RepairTargets(context, nodes);
         this.absentObjects = new AbsentObjects(context, nodes, readFailures, this::requestScan);
         this.lastScanMillis = context.getMillis() - MIN_SCAN_INTERVAL_MILLIS;
     }
@@ -156,6 +161,8 @@ final class ReplicaRepairer {
                 }
             }
         }
+        resultsToEvacuate.forEach(this::evacuateObject);
+        resultsToEvacuate.clear();
         startRepairs();
         return List.copyOf(evacuatedNodes);
     }
@@ -253,7 +260,9 @@ final class ReplicaRepairer {
         }
         if (nodes.needsEvacuation(winner)) {
             winner.replicas().forEach(replica -> evacuatedNodes.remove(nodes.getNode(replica)));
-            if (task.isSaved()) {
+            if (task.isSaved() && query.hasEnded()) {
+                resultsToEvacuate.add(winner);
+            } else if (task.isSaved()) {
                 evacuateObject(winner);
             }
         } else if (task.isSaved()
@@ -333,8 +342,13 @@ final class ReplicaRepairer {
         Predicate<RemoteSpoolNode> acceptable = node -> node.getFreeBytes() > winner.sizeBytes()
                 && !winner.replicas().contains(node.getEndpoint())
                 && (isUnderReplicated(winner) || canSeparateRacks(node, winner));
-        return placement
-                .selectRepairTarget(keptReplicas, acceptable.and(node -> !targets.isAvoided(node)))
+        Predicate<RemoteSpoolNode> preferred = acceptable.and(node -> !targets.isAvoided(node));
+        // An evacuation must not wait for the queue of the slowest target.
+        Optional<RemoteSpoolNode> available = nodes.needsEvacuation(winner)
+                ? placement.selectRepairTarget(keptReplicas, preferred.and(node -> !targets.isFull(node)))
+                : Optional.empty();
+        return available
+                .or(() -> placement.selectRepairTarget(keptReplicas, preferred))
                 .or(() -> placement.selectRepairTarget(keptReplicas, acceptable));
     }
 
@@ -357,6 +371,10 @@ final class ReplicaRepairer {
                 .toList();
         // A deletion of an earlier surplus replica must not follow the copy.
         target.cancelDeletion(winner.attemptId());
-        target.send(new CopyObject(context.getTerm(), winner.withReplicas(sources), nodes.needsEvacuation(winner)));
+        boolean urgent = nodes.needsEvacuation(winner);
+        if (urgent) {
+            targets.markUrgent(target);
+        }
+        target.send(new CopyObject(context.getTerm(), winner.withReplicas(sources), urgent));
     }
 }
