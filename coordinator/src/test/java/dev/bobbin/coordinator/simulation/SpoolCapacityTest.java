@@ -218,6 +218,20 @@ class SpoolCapacityTest {
     }
 
     @Test
+    void queryWaitsForOneThatHasTakenItsReservedSpace() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.submit(QuerySpec.of(createStage(0, 240, List.of(), 1000)));
+        cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                createStage(1, 60, List.of(0), 10),
+                StageSpec.of(2, 1, List.of(1), 600_000)));
+
+        cluster.clients.forEach(cluster::runUntilDone);
+
+        assertThat(cluster.clients).allMatch(client -> client.failure == null);
+    }
+
+    @Test
     void victimIsTheQueryWhoseUnfinishedObjectFillsTheSpool() {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         SimulatedClient firstToWait = cluster.submit(QuerySpec.createChain(1, 1, 900));
