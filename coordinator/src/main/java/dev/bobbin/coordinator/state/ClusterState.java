@@ -30,6 +30,7 @@ import dev.bobbin.coordinator.state.LogRecord.ResultReleased;
 import dev.bobbin.coordinator.state.LogRecord.ResumptionCompleted;
 import dev.bobbin.coordinator.state.LogRecord.ResumptionStarted;
 import dev.bobbin.coordinator.state.LogRecord.Seal;
+import dev.bobbin.coordinator.state.LogRecord.SpoolNodeForgotten;
 import dev.bobbin.coordinator.state.LogRecord.SpoolNodeRegistered;
 import dev.bobbin.coordinator.state.LogRecord.StageReleased;
 import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
@@ -305,6 +306,10 @@ public final class ClusterState {
             case WorkerForgotten(String nodeId) -> knownWorkers.remove(nodeId);
             case WorkerLeft(String nodeId) -> workerIds.remove(nodeId);
             case SpoolNodeRegistered(SpoolEndpoint endpoint) -> registerSpoolNode(endpoint, transitions);
+            case SpoolNodeForgotten(String nodeId) -> {
+                spoolNodes.remove(nodeId);
+                updateEndpoints(transitions);
+            }
             case DrainChanged drain when drain.draining() -> drainingNodeIds.add(drain.nodeId());
             case DrainChanged drain -> drainingNodeIds.remove(drain.nodeId());
             case ClusterDrainChanged(boolean draining) -> clusterDraining = draining;
@@ -414,10 +419,13 @@ public final class ClusterState {
     private void registerSpoolNode(SpoolEndpoint endpoint, TaskTransitions transitions) {
         SpoolEndpoint previous = spoolNodes.put(endpoint.nodeId(), endpoint);
         if (previous != null && !previous.equals(endpoint)) {
-            queries.values()
-                    .forEach(query ->
-                            applyForQuery(query.getId(), transitions, () -> transitions.updateEndpoints(query)));
+            updateEndpoints(transitions);
         }
+    }
+
+    private void updateEndpoints(TaskTransitions transitions) {
+        queries.values()
+                .forEach(query -> applyForQuery(query.getId(), transitions, () -> transitions.updateEndpoints(query)));
     }
 
     private void cancelIfTombstoned(Query query, long epochMillis, EntryEffects effects) {

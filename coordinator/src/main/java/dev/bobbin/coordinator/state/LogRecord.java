@@ -61,6 +61,9 @@ public sealed interface LogRecord {
     /** Sets a spool node's address and incarnation. The replicas of any other incarnation of the node are gone. */
     record SpoolNodeRegistered(SpoolEndpoint endpoint) implements LogRecord {}
 
+    /** The spool node is not expected to return. Its replicas are gone. */
+    record SpoolNodeForgotten(String nodeId) implements LogRecord {}
+
     record DrainChanged(String nodeId, boolean draining) implements LogRecord {}
 
     /** A copy of the gateways' drain of the whole cluster, for a gateway that cannot read it from their store. */

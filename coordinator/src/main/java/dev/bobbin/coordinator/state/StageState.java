@@ -147,7 +147,7 @@ public final class StageState {
     }
 
     /** Returns the winners and the absent winners. */
-    List<SavedObject> getRetainedObjects() {
+    public List<SavedObject> getRetainedObjects() {
         return tasks.stream()
                 .flatMap(task -> task.findRetainedObject().stream())
                 .toList();

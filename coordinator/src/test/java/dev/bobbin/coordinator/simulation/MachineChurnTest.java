@@ -1,9 +1,9 @@
 package dev.bobbin.coordinator.simulation;
 
-import dev.bobbin.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,7 +135,8 @@ class MachineChurnTest {
         assertThat(cluster.getWinners())
                 .filteredOn(winner -> winner.attemptId().taskId().queryId().equals(finished.queryId))
                 .hasSize(60)
-                .allMatch(result -> cluster.readObject(cluster.workers.getFirst(), result).isPresent());
+                .allMatch(result ->
+                        cluster.readObject(cluster.workers.getFirst(), result).isPresent());
     }
 
     @ParameterizedTest

@@ -67,7 +67,8 @@ final class SimulatedCluster {
         log = new SimulatedLog(this);
         coordinators = createNodes("coordinator", 3, (id, rack) -> new SimulatedCoordinator(this, id, rack));
         workers = createNodes("worker", options.workerCount, (id, rack) -> new SimulatedWorker(this, id, rack));
-        spoolNodes = createNodes("spool", options.spoolNodeCount, (id, rack) -> new SimulatedSpoolNode(this, id, rack));
+        spoolNodes = new ArrayList<>(
+                createNodes("spool", options.spoolNodeCount, (id, rack) -> new SimulatedSpoolNode(this, id, rack)));
         spoolNodes.forEach(node -> spoolNodesById.put(node.id, node));
         getProcesses().forEach(SimulatedProcess::start);
     }
@@ -81,6 +82,15 @@ final class SimulatedCluster {
         SimulatedCluster cluster = new SimulatedCluster(new EventQueue(seed), options);
         cluster.events.runFor(1000);
         return cluster;
+    }
+
+    /** Starts a spool node with a new ID. */
+    SimulatedSpoolNode addSpoolNode(String rack) {
+        SimulatedSpoolNode node = new SimulatedSpoolNode(this, "spool" + spoolNodes.size(), rack);
+        spoolNodes.add(node);
+        spoolNodesById.put(node.id, node);
+        node.start();
+        return node;
     }
 
     List<SimulatedProcess> getProcesses() {

@@ -57,6 +57,7 @@ public final class RemoteSpoolNode {
     private DiskStatus disk = DiskStatus.ofEmptyDisk(0);
     private int openWriteCount;
     private boolean reportsDraining;
+    private boolean replaced;
     private boolean stopping;
     private long lastStoppingMillis = Long.MIN_VALUE;
     private WriteBarrier writeBarrier = WriteBarrier.OPEN;
@@ -153,6 +154,7 @@ public final class RemoteSpoolNode {
 
     void recordHeartbeat(SpoolControlMessage.Heartbeat heartbeat, long nowMillis) {
         lastHeartbeatMillis = nowMillis;
+        replaced &= heartbeat.stopping();
         disk = heartbeat.disk();
         openWriteCount = heartbeat.openWriteCount();
         reportsDraining = heartbeat.draining();
@@ -196,6 +198,15 @@ public final class RemoteSpoolNode {
 
     boolean reportsDraining() {
         return reportsDraining;
+    }
+
+    /** Returns whether a node with a new ID has taken over its share of the capacity. Its return ends that. */
+    boolean isReplaced() {
+        return replaced;
+    }
+
+    void markReplaced() {
+        replaced = true;
     }
 
     boolean hasStopNotice() {

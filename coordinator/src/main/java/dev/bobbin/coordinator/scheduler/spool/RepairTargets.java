@@ -109,10 +109,13 @@ final class RepairTargets {
     private boolean isOverdue(CopyQueue queue) {
         long totalBytes =
                 queue.sizesBytes.values().stream().mapToLong(Long::longValue).sum();
-        long urgentDeadlineMillis = queue.lastProgressMillis + URGENT_BASE_TIMEOUT_MILLIS + totalBytes / URGENT_MIN_BYTES_PER_MILLISECOND;
+        long urgentDeadlineMillis =
+                queue.lastProgressMillis + URGENT_BASE_TIMEOUT_MILLIS + totalBytes / URGENT_MIN_BYTES_PER_MILLISECOND;
         return context.getMillis() - queue.lastProgressMillis
-                >= BASE_TIMEOUT_MILLIS + totalBytes / MIN_BYTES_PER_MILLISECOND
-                || (queue.urgent && context.getMillis() >= urgentDeadlineMillis && hasFasterTarget(urgentDeadlineMillis));
+                        >= BASE_TIMEOUT_MILLIS + totalBytes / MIN_BYTES_PER_MILLISECOND
+                || (queue.urgent
+                        && context.getMillis() >= urgentDeadlineMillis
+                        && hasFasterTarget(urgentDeadlineMillis));
     }
 
     /** Returns whether a node that is not avoided is idle, or has made progress since {@code startMillis}. */

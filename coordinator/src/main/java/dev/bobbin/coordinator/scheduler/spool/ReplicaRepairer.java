@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.scheduler.spool;
 
-import java.util.ArrayList;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogRecord.ReplicaAdded;
@@ -12,6 +11,7 @@ import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage.CopyObject;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;

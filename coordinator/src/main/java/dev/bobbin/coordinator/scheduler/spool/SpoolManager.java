@@ -52,6 +52,7 @@ public final class SpoolManager {
     private final ReplicaPlacement placement;
     private final LogLossDetector logLossDetector;
     private final LogWitnesses logWitnesses;
+    private final LostNodeRemover lostNodeRemover;
 
     public SpoolManager(LeaderContext context, LiveQueries queries) {
         this.context = context;
@@ -67,6 +68,7 @@ public final class SpoolManager {
                 new RepairDelayPolicy(context.getSettings().repairDelayMillis(), queries, nodes));
         this.logLossDetector = new LogLossDetector(context, queries, nodes);
         this.logWitnesses = new LogWitnesses(context, nodes, logLossDetector);
+        this.lostNodeRemover = new LostNodeRemover(context, nodes);
     }
 
     public SpoolNodes getNodes() {
@@ -156,6 +158,7 @@ public final class SpoolManager {
             }
         }
         logWitnesses.checkWaiters();
+        lostNodeRemover.removeLostNodes();
         List<RemoteSpoolNode> stoppable = repairer.scanIfNeeded(repairBudgetBytes).stream()
                 .filter(this::canWritesSurviveStop)
                 .toList();
@@ -247,6 +250,7 @@ public final class SpoolManager {
     }
 
     private void onHeartbeat(Peer<SpoolControlMessage> peer, Heartbeat heartbeat) {
+        boolean hasNewId = nodes.find(heartbeat.endpoint().nodeId()).isEmpty();
         RemoteSpoolNode node = nodes.getOrAdd(heartbeat.endpoint());
         if (!node.hasPeer(peer)) {
             connectNode(node, peer, heartbeat.endpoint());
@@ -254,6 +258,9 @@ public final class SpoolManager {
         boolean healthMayChange = !node.isReachable() || node.reportsDraining() != heartbeat.draining();
         boolean wasDiskStalled = node.isDiskStalled();
         node.recordHeartbeat(heartbeat, context.getMillis());
+        if (hasNewId) {
+            nodes.replaceLostNode(node);
+        }
         if (heartbeat.stopping()) {
             node.send(new SetDraining(context.getTerm(), true));
             repairer.requestScan();
@@ -277,6 +284,8 @@ public final class SpoolManager {
         refreshHealth();
         // An earlier connection may have another registration in flight, so this one is always logged.
         context.getLog().append(new SpoolNodeRegistered(endpoint), () -> {
+            // An earlier record may have removed the node, if it has disconnected again.
+            nodes.getOrAdd(endpoint);
             repairer.requestScan();
             refreshHealth();
         });

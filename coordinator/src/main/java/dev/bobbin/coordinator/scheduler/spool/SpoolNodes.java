@@ -8,8 +8,8 @@ import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolEndpoint;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,6 +21,9 @@ public final class SpoolNodes {
 
     /** A node that has been unreachable for this long no longer counts toward the size of the spool. */
     private static final long REMOVAL_TIMEOUT_MILLIS = 15 * 60_000;
+
+    /** Disks of one model report slightly different capacities. */
+    private static final double MIN_REPLACEMENT_CAPACITY_RATIO = 0.9;
 
     private final LeaderContext context;
     private final Quarantine quarantine;
@@ -41,9 +44,28 @@ public final class SpoolNodes {
 
     /** Returns the nodes that are reachable or are expected to return. */
     public List<RemoteSpoolNode> listInstalled() {
-        return nodes.values().stream()
-                .filter(node -> !isAbsentFor(node, REMOVAL_TIMEOUT_MILLIS) || isAwaited(node))
-                .toList();
+        return nodes.values().stream().filter(this::isInstalled).toList();
+    }
+
+    boolean isInstalled(RemoteSpoolNode node) {
+        return !node.isReplaced() && (!isAbsentFor(node, REMOVAL_TIMEOUT_MILLIS) || isAwaited(node));
+    }
+
+    /** A node with a new ID replaces the first lost or stopping one that was not larger, so that replacements do not add to the spool's size. */
+    void replaceLostNode(RemoteSpoolNode replacement) {
+        listInstalled().stream()
+                .filter(node -> !node.equals(replacement)
+                        && (!node.isConnected()
+                                || node.hasStopNotice()
+                                || isAbsentFor(node, context.getSettings().suspicionTimeoutMillis()))
+                        && replacement.getPeakCapacityBytes()
+                                >= MIN_REPLACEMENT_CAPACITY_RATIO * node.getPeakCapacityBytes())
+                .min(Comparator.comparingLong(RemoteSpoolNode::getReachabilityChangeMillis))
+                .ifPresent(RemoteSpoolNode::markReplaced);
+    }
+
+    void removeNode(RemoteSpoolNode node) {
+        nodes.remove(node.getId(), node);
     }
 
     public List<RemoteSpoolNode> getWritable() {
@@ -58,9 +80,10 @@ public final class SpoolNodes {
         return nodes.computeIfAbsent(endpoint.nodeId(), _ -> new RemoteSpoolNode(endpoint, context.getMillis()));
     }
 
-    /** Returns the node of a winner's replica. */
+    /** Returns the node of a replica. An attempt can outlive a node that it was assigned, for which this is an unreachable placeholder. */
     RemoteSpoolNode getNode(SpoolEndpoint replica) {
-        return Objects.requireNonNull(nodes.get(replica.nodeId()));
+        RemoteSpoolNode node = nodes.get(replica.nodeId());
+        return node != null ? node : new RemoteSpoolNode(replica, context.getMillis());
     }
 
     public Optional<RemoteSpoolNode> find(String nodeId) {
@@ -104,7 +127,9 @@ public final class SpoolNodes {
 
     public long countStoppedSince(List<SpoolEndpoint> endpoints, long startMillis) {
         return endpoints.stream()
-                .filter(endpoint -> getNode(endpoint).hasStoppedSince(startMillis))
+                .filter(endpoint -> find(endpoint.nodeId())
+                        .map(node -> node.hasStoppedSince(startMillis))
+                        .orElse(true))
                 .count();
     }
 
