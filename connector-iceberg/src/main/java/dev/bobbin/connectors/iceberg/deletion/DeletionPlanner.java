@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -40,8 +41,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasLedger whether the record of a dropped table always has its last version
  * @param claimCheck throws for the location of a table whose manifests need not be read, since its files stay
+ * @param listedUuids those of the tables in the cluster's catalogs
  */
-record DeletionPlanner(FileStorage storage, boolean hasLedger, Consumer<String> claimCheck) {
+record DeletionPlanner(
+        FileStorage storage, boolean hasLedger, Consumer<String> claimCheck, Supplier<Set<String>> listedUuids) {
     /** Another engine's file of less than this age may be of a table that it has not committed yet. */
     private static final Duration MAX_FOREIGN_WRITE_DURATION = Duration.ofDays(1);
 
@@ -53,9 +56,10 @@ record DeletionPlanner(FileStorage storage, boolean hasLedger, Consumer<String> 
         return switch (record.cause()) {
             case DROP_TABLE ->
                 MetadataFiles.findMetadata(getIo(), requireNonNull(record.metadataLocation()))
-                        .filter(IcebergLocations::allowsDeletion)
-                        .map(table -> planTable(table, record.epochMillis(), isConfirmed))
-                        .orElse(DeletionPlan.EMPTY);
+                        .map(table -> IcebergLocations.allowsDeletion(table)
+                                ? planTable(table, record.epochMillis(), isConfirmed)
+                                : DeletionPlan.EMPTY)
+                        .orElseGet(() -> planMissingTable(record));
             case DROP_VIEW ->
                 MetadataFiles.readIfValid(() -> ViewMetadataParser.read(getIo(), record.metadataLocation()))
                         .map(view -> planView(view, requireNonNull(record.metadataLocation())))
@@ -66,6 +70,12 @@ record DeletionPlanner(FileStorage storage, boolean hasLedger, Consumer<String> 
         };
     }
 
+    /** Without its claim, the table's directory may be an empty mount point. */
+    private DeletionPlan planMissingTable(GarbageRecord record) {
+        claimCheck.accept(record.layout().location());
+        return DeletionPlan.EMPTY;
+    }
+
     private DeletionPlan planTable(TableMetadata table, long dropEpochMillis, boolean isConfirmed) {
         claimCheck.accept(LocationUtil.stripTrailingSlash(table.location()));
         MetadataDirectory directory = new MetadataDirectory(
@@ -74,7 +84,17 @@ record DeletionPlanner(FileStorage storage, boolean hasLedger, Consumer<String> 
         if (!versions.stream().allMatch(IcebergLocations::allowsDeletion)) {
             return DeletionPlan.EMPTY;
         }
-        versions.stream().skip(1).forEach(version -> checkNotContinued(table, version, dropEpochMillis, isConfirmed));
+        try {
+            versions.stream()
+                    .skip(1)
+                    .forEach(version -> checkNotContinued(table, version, dropEpochMillis, isConfirmed));
+        } catch (DeferredDeletionException e) {
+            // A table that was restored, or has a second name, is no garbage. Its next drop adds another record.
+            if (listedUuids.get().contains(table.uuid())) {
+                return DeletionPlan.EMPTY;
+            }
+            throw e;
+        }
         Map<String, Instant> listing = new HashMap<>(directory.files());
         if (IcebergLocations.isInside(IcebergLocations.getDataDirectory(table), table.location())) {
             listing.putAll(Listings.listIfPermitted(storage, IcebergLocations.getDataDirectory(table)));
@@ -92,7 +112,8 @@ record DeletionPlanner(FileStorage storage, boolean hasLedger, Consumer<String> 
         levels.addFirst(selectFilesOfWrites(listing.keySet(), versions, otherVersions));
         levels.add(new HashSet<>(otherVersions));
         String ownedDirectory = TableDefinitions.findOwnedDirectory(table).orElse(null);
-        Set<String> unreferenced = ownedDirectory == null ? new HashSet<>() : selectSettledFiles(listing, table);
+        Set<String> unreferenced =
+                ownedDirectory == null ? new HashSet<>() : selectSettledFiles(listing, table, dropEpochMillis);
         // A listing can spell a location differently, so these are compared by their real paths.
         RealLocations realLocations = new RealLocations();
         String lastFile = realLocations.resolveFile(table.metadataFileLocation());
@@ -208,17 +229,25 @@ record DeletionPlanner(FileStorage storage, boolean hasLedger, Consumer<String> 
                         .isPresent()));
     }
 
-    /** Returns the listed files in the table's location, except those of another engine's recent writes. */
-    private static Set<String> selectSettledFiles(Map<String, Instant> listing, TableMetadata table) {
+    /** Returns the listed files in the table's location, except those of recent writes by another engine or after the drop. */
+    private static Set<String> selectSettledFiles(
+            Map<String, Instant> listing, TableMetadata table, long dropEpochMillis) {
         RealLocations realLocations = new RealLocations();
         Instant cutoff = Instant.now().minus(MAX_FOREIGN_WRITE_DURATION);
+        // A running CREATE TABLE may have named the dropped table's location.
+        Set<String> laterKeys = IcebergLocations.getWriteKeys(
+                Maps.filterValues(listing, time -> time.isAfter(cutoff) && time.toEpochMilli() > dropEpochMillis)
+                        .keySet());
         Set<String> selected = new HashSet<>();
         listing.forEach((location, modificationTime) -> {
             boolean mayBeForeignWrite = IcebergLocations.findWriteKey(location).isEmpty()
                     && !location.endsWith(".puffin")
                     && !IcebergLocations.isInside(location, IcebergLocations.getMetadataDirectory(table))
                     && modificationTime.isAfter(cutoff);
-            if (!mayBeForeignWrite && realLocations.isBelow(location, table.location())) {
+            boolean isOfLaterWrite = IcebergLocations.findWriteKey(location)
+                    .map(laterKeys::contains)
+                    .orElse(!laterKeys.isEmpty() && modificationTime.toEpochMilli() > dropEpochMillis);
+            if (!mayBeForeignWrite && !isOfLaterWrite && realLocations.isBelow(location, table.location())) {
                 selected.add(location);
             }
         });

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.deletion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
@@ -11,6 +12,7 @@ import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
@@ -34,6 +36,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -199,7 +202,10 @@ public final class IcebergCollector implements GarbageCollector {
     /** Takes records from {@code remaining}, and marks those whose files this cluster may delete. */
     private Map<Entry, DeletionPlan> planBatch(Queue<Entry> remaining, boolean isPurge, Report report) {
         DeletionPlanner planner = new DeletionPlanner(
-                storage, calls.callOnce("connect", metastore).hasLedger(), this::checkClaimed);
+                storage,
+                calls.callOnce("connect", metastore).hasLedger(),
+                this::checkClaimed,
+                Suppliers.memoize(this::listUuids));
         Set<String> owners =
                 claims.listAllOwners(requireNonNull(store.getWarehouse().root()));
         Map<Entry, DeletionPlan> plans = new LinkedHashMap<>();
@@ -227,6 +233,19 @@ public final class IcebergCollector implements GarbageCollector {
             }
         }
         return plans;
+    }
+
+    /** Returns the UUIDs of the tables and views in the cluster's catalogs. */
+    private Set<String> listUuids() {
+        return Stream.concat(Stream.of(this), otherCatalogs.get().stream())
+                .flatMap(catalog -> catalog.listCatalog().stream())
+                .map(RelationSummary::uuid)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+    }
+
+    private List<RelationSummary> listCatalog() {
+        return calls.callOnce("list its tables and views", () -> metastore.get().listRelations());
     }
 
     private void checkClaimed(String directory) {
@@ -286,17 +305,17 @@ public final class IcebergCollector implements GarbageCollector {
                         .isPresent();
     }
 
+    /** A table that is dropped during the catalog's listing is only in a later listing of the records. */
     private List<ListedRelation> listRelations(List<GarbageRecord> retained) {
-        return ListedRelation.listAll(
-                () -> Stream.concat(
-                                calls
-                                        .callOnce(
-                                                "list its tables and views",
-                                                () -> metastore.get().listRelations())
-                                        .stream(),
-                                retained.stream().map(GarbageRecord::toSummary))
-                        .toList(),
-                new StorageFileIo(storage));
+        FileIO io = new StorageFileIo(storage);
+        Supplier<List<RelationSummary>> reload =
+                () -> Lists.transform(listRelations(retained), ListedRelation::summary);
+        List<ListedRelation> relations = new ArrayList<>();
+        listCatalog().forEach(summary -> relations.add(new ListedRelation(summary, false, reload, io)));
+        Stream.concat(retained.stream(), listRetainedRelations().stream())
+                .distinct()
+                .forEach(record -> relations.add(new ListedRelation(record.toSummary(), true, reload, io)));
+        return relations;
     }
 
     /** Returns a warning about the files that are in use. */

@@ -8,13 +8,8 @@ import org.apache.iceberg.io.FileIO;
 /**
  * A table or view of any of the cluster's catalogs.
  *
+ * @param isDropped whether it is listed only because its retention has not ended
  * @param catalog lists that catalog again
  * @param io reads files with that catalog's settings
  */
-record ListedRelation(RelationSummary summary, Supplier<List<RelationSummary>> catalog, FileIO io) {
-    static List<ListedRelation> listAll(Supplier<List<RelationSummary>> catalog, FileIO io) {
-        return catalog.get().stream()
-                .map(summary -> new ListedRelation(summary, catalog, io))
-                .toList();
-    }
-}
+record ListedRelation(RelationSummary summary, boolean isDropped, Supplier<List<RelationSummary>> catalog, FileIO io) {}

@@ -15,7 +15,9 @@ import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.view.ViewMetadataParser;
@@ -39,7 +42,7 @@ final class OtherRelations {
     private final FileIO io;
     private final RelationLayout table;
     private final List<ListedRelation> neighbors = new ArrayList<>();
-    private final List<ListedRelation> importers = new ArrayList<>();
+    private final Set<ListedRelation> importers = new LinkedHashSet<>();
     private final Map<String, String> foreignUuids;
 
     /**
@@ -79,7 +82,7 @@ final class OtherRelations {
     /**
      * Returns those of {@code locations} that another table or view refers to.
      *
-     * @throws DeferredDeletionException if that is unknown
+     * @throws DeferredDeletionException if that is unknown, or if only a dropped table refers to one of them
      */
     Set<String> selectUsed(Collection<String> locations) {
         Set<String> used = new HashSet<>();
@@ -89,8 +92,23 @@ final class OtherRelations {
         ListMultimap<String, String> candidates = Multimaps.index(locations, realLocations::resolveFile);
         Consumer<String> markUsed = location -> used.addAll(candidates.get(realLocations.resolveFile(location)));
         foreignUuids.keySet().forEach(markUsed);
-        neighbors.forEach(neighbor -> forEachFile(neighbor, markUsed));
-        importers.forEach(importer -> forEachFileOfImporter(importer, markUsed, MAX_RELOAD_COUNT));
+        List<ListedRelation> relations = Stream.concat(neighbors.stream(), importers.stream())
+                .sorted(Comparator.comparing(ListedRelation::isDropped))
+                .toList();
+        for (ListedRelation relation : relations) {
+            int usedCount = used.size();
+            if (importers.contains(relation)) {
+                forEachFileOfImporter(relation, markUsed, MAX_RELOAD_COUNT);
+            } else {
+                forEachFile(relation, markUsed);
+            }
+            // The dropped table's own record may never delete these files.
+            if (relation.isDropped() && used.size() > usedCount) {
+                throw new DeferredDeletionException(
+                        "the dropped table %s uses them until its retention ends, or purge_garbage is called for it"
+                                .formatted(relation.summary().name()));
+            }
+        }
         Set<String> unlisted = new TreeSet<>(foreignUuids.values());
         neighbors.stream()
                 .map(neighbor -> neighbor.summary().uuid())
@@ -145,7 +163,7 @@ final class OtherRelations {
                             .ifPresent(files -> files.getLevels().forEach(level -> level.forEach(consumer)));
                 } else {
                     forEachFileOfImporter(
-                            new ListedRelation(version, listed.catalog(), listed.io()),
+                            new ListedRelation(version, listed.isDropped(), listed.catalog(), listed.io()),
                             consumer,
                             remainingReloadCount - 1);
                 }

@@ -7,8 +7,10 @@ import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -166,6 +168,18 @@ class CopiedDatabaseTest extends CatalogFixture {
         assertDropKeepsFiles(connectToClone("warehouse"));
     }
 
+    /** The clone has the coordinators' disks and all addresses, and so the original's identity. */
+    @Test
+    @ExpectedFailure("copied-database-deletes-original")
+    void aCloneOfTheWholeDeploymentKeepsTheOriginalsFiles() throws IOException {
+        properties.put("uri", "jdbc:sqlite:" + Files.copy(root.resolve("catalog.db"), root.resolve("copy.db")));
+        Lakehouse clone = Lakehouse.connectCluster(Lakehouse.OWNER, properties);
+
+        clone.execute(clone.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
     @Test
     void aDumpKeepsTheFilesOfAnOriginalThatStillRunsTheSecondRelease() throws IOException {
         PathUtils.deleteDirectory(warehouse.resolve(StorageClaims.DIRECTORY_NAME));
@@ -180,6 +194,20 @@ class CopiedDatabaseTest extends CatalogFixture {
         connect(root.resolve("catalog.db"), "empty").createSchema("upgraded");
 
         assertDropKeepsFiles(copy);
+    }
+
+    @Test
+    void aPurgeFailsWhileTheDirectoryOfItsTableIsNotMounted() throws IOException {
+        properties.put("location", Files.createDirectory(root.resolve("other")).toString());
+        Lakehouse moved = Lakehouse.connect(properties);
+        moved.commit(moved.prepareDrop("t"), Lakehouse.LEADER);
+        Path unmounted = Files.move(warehouse, root.resolve("unmounted"));
+
+        assertRejected(() -> moved.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
+
+        Files.move(unmounted, warehouse);
+        moved.purgeGarbage("t");
+        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
     }
 
     @Test

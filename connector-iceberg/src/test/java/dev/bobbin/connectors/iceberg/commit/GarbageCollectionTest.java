@@ -3,6 +3,8 @@ package dev.bobbin.connectors.iceberg.commit;
 import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
@@ -15,6 +17,7 @@ import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.GarbageCollector.PendingGarbage;
 import dev.bobbin.spi.write.SaveMode;
@@ -26,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -225,6 +229,80 @@ class GarbageCollectionTest extends CatalogFixture {
     }
 
     @Test
+    void keepsTheFilesOfARunningCreationInTheLocationOfADroppedTable() throws IOException {
+        String location = getMetadata("t").location();
+        List<Path> droppedFiles = Lakehouse.listFiles(warehouse, "");
+        lake.execute(lake.prepareDrop("t"));
+        Write creation = lake.prepareCreate(
+                "t",
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of(), null, location),
+                SaveMode.FAIL,
+                createRows(4, 6));
+        // The file system's clock can be one tick behind.
+        FileTime laterTime = FileTime.fromMillis(lake.listGarbage().getLast().recordedEpochMillis() + 1000);
+        for (Path file : Lakehouse.listFiles(warehouse, ".parquet")) {
+            if (!droppedFiles.contains(file)) {
+                Files.setLastModifiedTime(file, laterTime);
+            }
+        }
+
+        second.collectGarbage();
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(1);
+        lake.execute(creation);
+        assertRows("t", 4, 6);
+    }
+
+    @Test
+    void purgeErasesRowsOfATableThatWasRestoredAfterItsDrop() throws IOException {
+        String location = getMetadata("t").metadataFileLocation();
+        lake.execute(lake.prepareDrop("t"));
+        useCatalogAsOtherEngine(other -> other.registerTable(TableIdentifier.of("s", "t"), location));
+        expireAllRows();
+
+        lake.purgeGarbage("t");
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+        assertThat(lake.listGarbage()).isEmpty();
+        assertRows("t", 0, 0);
+    }
+
+    @Test
+    void expiredFilesStayGarbageWhileADroppedRegistrationUsesThem() throws IOException {
+        registerCopy();
+        lake.execute(lake.prepareDrop("copy"));
+        expireAllRows();
+
+        assertThatThrownBy(() -> lake.purgeGarbage("t")).hasMessageContaining("the dropped table s.copy");
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+
+        lake.purgeGarbage("copy");
+        lake.purgeGarbage("t");
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+        assertThat(lake.listGarbage()).isEmpty();
+    }
+
+    @Test
+    void keepsTheFilesOfARegistrationThatIsDroppedDuringTheListing() {
+        assumeTrue(server != null, "Only the REST server can delay a listing");
+        registerCopy();
+        lake.execute(lake.prepareDrop("copy"));
+        Write drop = lake.prepareDrop("t");
+        CommitFence dropOnce = pauseOnce(() -> second.commit(drop, LEADER));
+        server.interceptReads(path -> {
+            if (path.endsWith("/namespaces")) {
+                dropOnce.checkLeadership();
+            }
+            return 0;
+        });
+
+        lake.purgeGarbage("copy");
+
+        lake.execute(prepareUndrop());
+        assertRows("t", 0, 4);
+    }
+
+    @Test
     void keepsANewFileWithTheNameOfAnOrphan() throws IOException {
         Path file = Files.createFile(Path.of(getMetadata("t").location(), "data", "part-0.parquet"));
         Files.setLastModifiedTime(file, FileTime.fromMillis(0));
@@ -252,6 +330,16 @@ class GarbageCollectionTest extends CatalogFixture {
         lake.collectGarbage();
 
         assertThat(file).doesNotExist();
+    }
+
+    private void registerCopy() {
+        useCatalogAsOtherEngine(other -> other.registerTable(
+                TableIdentifier.of("s", "copy"), getMetadata("t").metadataFileLocation()));
+    }
+
+    private void expireAllRows() {
+        lake.execute(lake.prepareDelete("t", Expression.TRUE));
+        lake.execute(prepareFullExpiry("t"));
     }
 
     private Write prepareUndrop() {
