@@ -29,4 +29,4 @@
   holds for an original whose copy was upgraded first with its `location`.
 - **Test:** `CopiedDatabaseTest`, with two expected failures; `CatalogBackupTest.aRestoreDeletesFilesOnlyInTheOriginalsDatabase`;
   `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles`; `aRestoreAtTheSameAddressKeepsTheOriginalsFiles` is expected to fail.
-- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and its tests are no longer expected to fail.
+- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design. Only a clone with the coordinators' disks and all addresses still deletes.

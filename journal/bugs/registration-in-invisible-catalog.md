@@ -11,4 +11,4 @@
   directory.
 - **Cost:** None.
 - **Test:** `PeerCatalogTest.dropKeepsARegistrationInACatalogThatTheClusterLacks` is expected to fail.
-- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and its tests are no longer expected to fail.
+- **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and unclaimed storage is safe. In claimed storage, the test still fails after the retention.

@@ -12,6 +12,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,7 +140,15 @@ class PeerCatalogTest extends CatalogFixture {
     }
 
     @Test
+    @ExpectedFailure("registration-in-invisible-catalog")
     void dropKeepsARegistrationInACatalogThatTheClusterLacks() throws IOException {
+        first.execute(first.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    @Test
+    void dropInUnclaimedStorageKeepsARegistrationInACatalogThatTheClusterLacks() throws IOException {
         PathUtils.deleteDirectory(warehouse.resolve(StorageClaims.DIRECTORY_NAME));
 
         first.execute(first.prepareDrop("t"));
