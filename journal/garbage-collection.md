@@ -21,6 +21,11 @@ The command reads the ID from a coordinator's directory. A SQL procedure would h
 One owner for each directory was rejected, since `purge_garbage` must work on whichever cluster the gateway picks. Concurrent collectors
 have to be safe anyway, because a deposed leader can still run.
 
+The log ID alone was not enough. On real processes with a `pg_basebackup` clone, `DROP` deleted the original's files in two cases: a copy of
+all nodes' directories that ran on other ports, and the same `up` state directory started with the clone's URI, which 0.3.0 had recognized
+as a copy. The identity therefore also has hashes of the coordinators' and the catalogs' addresses. One hash covers all catalogs, since a
+claim declares that together they list every table, which the removal of one can falsify. The cost is a new claim after each such change.
+
 ## Where garbage is recorded
 
 A REST catalog has no ledger, so the records are files in the catalog's location for all three types. A clone with the same location then
@@ -38,6 +43,14 @@ writes its records beside the owner's. The collector therefore acts only on a re
   The removal of such a repetition now recognizes the table by the key in its snapshot.
 - `back-up-catalog` used the row of `bobbin_origins` to tell an emptied catalog from a wrong database. It now uses the ledger.
 - `CREATE TABLE` with a `location` required an empty directory, which a drop no longer leaves. It accepts the files of tables dropped there.
+
+A second reader reproduced these:
+
+- The record of a drop outlives a restore of its table. It then protected the files of a later erasure, whose own record was removed as done,
+  and waited forever because the table had later versions. Files that only a dropped table uses now keep their record, and a drop's record
+  ends if a catalog lists the table.
+- A running `CREATE TABLE` can name a dropped table's location, so files of writes after the drop are not its garbage.
+- A missing metadata file counted as a finished deletion, also under a missing mount. It now needs the directory's claim.
 
 ## Checked on a cluster
 

@@ -10,7 +10,6 @@ import dev.bobbin.spi.write.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,13 +41,20 @@ final class LocalClaims {
                     .listOwners(location.toString());
             boolean isOwn = owners.isEmpty()
                     ? location.toRealPath().startsWith(directory.root()) || !mayHaveTables(location)
-                    : !Collections.disjoint(owners, earlier);
+                    : owners.stream()
+                            .filter(earlier::contains)
+                            .anyMatch(owner -> warehouse.hasLog() || hasSameCatalogs(owner, clusters));
             if (isOwn) {
                 clusters.forEach(cluster -> IcebergConnector.createClaims(
                                 configuration, warehouse.catalog(), () -> Optional.of(cluster))
                         .claimDirectory(location.toString(), earlier::contains));
             }
         }
+    }
+
+    /** An identity ends with a hash of its catalogs' addresses. A database at another address may be a copy. */
+    private static boolean hasSameCatalogs(String owner, Set<String> clusters) {
+        return clusters.stream().anyMatch(cluster -> cluster.endsWith(owner.substring(owner.lastIndexOf('-'))));
     }
 
     private static boolean mayHaveTables(Path location) {

@@ -59,6 +59,13 @@ public final class ClaimWarehouseCommand implements Callable<Integer> {
         Configuration configuration = properties.load();
         ClusterIdentity identity = LogDirectory.getClusterIdentity(configuration);
         StorageClaims claims = IcebergConnector.createClaims(configuration, catalog, identity);
+        IcebergConnector.listWarehouses(configuration).stream()
+                .filter(warehouse -> warehouse.catalog().equals(catalog))
+                .flatMap(warehouse -> warehouse.findMismatch().stream())
+                .findFirst()
+                .ifPresent(mismatch -> {
+                    throw new CommandException(mismatch + ". Mount the warehouse first");
+                });
         String cluster = identity.findName()
                 .orElseThrow(() -> new CommandException(
                         "%s has no log. Start the cluster, and run this command with the configuration of one of its coordinators"
@@ -75,7 +82,8 @@ public final class ClaimWarehouseCommand implements Callable<Integer> {
                                 .formatted(location, String.join(", ", new TreeSet<>(owners))));
             }
         }
-        // An emptied cluster has a new log, and its earlier claim is of no further use.
+        // A cluster that was emptied or got other addresses has a new identity, and its earlier claim is of no further
+        // use.
         String earlierPrefix = configuration.get(NodeConfig.CLUSTER) + "-";
         locations.forEach(location -> {
             claims.claimDirectory(location, owner -> replaces || owner.startsWith(earlierPrefix));

@@ -7,6 +7,7 @@ import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +42,24 @@ class LocalWarehousesTest {
         Files.delete(idFile);
 
         assertThat(getWarehouseId()).isEqualTo(Files.readString(idFile).strip());
+    }
+
+    @Test
+    void aLaterStartRefusesAMountPointWithOtherFiles() throws IOException {
+        Path location = Files.createDirectory(root.resolve("lake"));
+        Map<String, String> properties = Map.of(
+                "catalog.lake.type",
+                "iceberg-jdbc",
+                "catalog.lake.uri",
+                "jdbc:sqlite:" + root.resolve("catalog.db"),
+                "catalog.lake.location",
+                location.toString());
+        LocalWarehouses.addWarehouseIds(new StateDirectory(root), new HashMap<>(properties));
+        Files.move(location, root.resolve("unmounted"));
+        Files.createFile(Files.createDirectory(location).resolve("NOT_MOUNTED"));
+
+        assertThatThrownBy(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), new HashMap<>(properties)))
+                .hasMessageContaining("had a warehouse at an earlier start");
     }
 
     private String getWarehouseId() throws IOException {

@@ -71,6 +71,14 @@ public final class CatalogLoader {
         return Catalogs.of(catalogs);
     }
 
+    /** Returns the results of {@link Connector#findCatalogAddress}. */
+    public static SortedSet<String> listCatalogAddresses(Configuration configuration) {
+        return findCatalogNames(configuration).stream()
+                .map(name -> new CatalogConfig(name, configuration))
+                .flatMap(config -> getConnector(config).findCatalogAddress(config).stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
     private static Connector getConnector(CatalogConfig config) {
         String type = config.getValue(CatalogConfig.TYPE);
         return CONNECTORS.stream()

@@ -4,6 +4,7 @@ import dev.bobbin.core.config.ConfigKey;
 import dev.bobbin.spi.Catalog;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Creates the catalogs of some types. {@link java.util.ServiceLoader} finds the implementations. */
 public interface Connector {
@@ -19,4 +20,9 @@ public interface Connector {
      * @throws dev.bobbin.core.config.ConfigurationException if a key is missing or invalid
      */
     Map<String, Catalog> createCatalogs(List<CatalogConfig> configs, ConnectorContext context);
+
+    /** Returns where a catalog lists its tables, without credentials, if a copy of that list could refer to the same files. */
+    default Optional<String> findCatalogAddress(CatalogConfig config) {
+        return Optional.empty();
+    }
 }

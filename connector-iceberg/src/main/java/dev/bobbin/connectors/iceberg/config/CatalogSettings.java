@@ -79,6 +79,17 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
         return config.findValue(IcebergConfig.JDBC_CATALOG_NAME).orElse(config.name());
     }
 
+    /** Of a URI's parameters, only {@code currentSchema} and {@code options} select other tables. */
+    Optional<String> findAddress() {
+        return config.findValue(IcebergConfig.CATALOG_URI)
+                .map(uri -> String.join(
+                        " ",
+                        uri.replaceAll("[?&](?!currentSchema=|options=)[^&]*", "")
+                                .replace('&', '?'),
+                        getRegisteredName(),
+                        config.findValue(IcebergConfig.REST_WAREHOUSE).orElse("")));
+    }
+
     /** Returns whether other engines can register existing tables in the catalog. */
     boolean acceptsRegistrations() {
         return List.of("iceberg-jdbc", "iceberg-rest").contains(config.getValue(CatalogConfig.TYPE));

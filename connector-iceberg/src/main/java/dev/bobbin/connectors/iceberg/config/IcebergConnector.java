@@ -18,6 +18,7 @@ import dev.bobbin.spi.registry.ConnectorContext;
 import dev.bobbin.spi.write.ClusterIdentity;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -60,6 +61,11 @@ public final class IcebergConnector implements Connector {
             }
         }
         return Map.copyOf(catalogs);
+    }
+
+    @Override
+    public Optional<String> findCatalogAddress(CatalogConfig config) {
+        return new CatalogSettings(config, MountChecks.NONE).findAddress();
     }
 
     /** Returns the identities of the catalogs that need a warehouse ID. */

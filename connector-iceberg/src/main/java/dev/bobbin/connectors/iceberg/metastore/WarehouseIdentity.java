@@ -7,6 +7,7 @@ import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.io.FileSync;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,11 +78,15 @@ public record WarehouseIdentity(
         return id;
     }
 
-    /** Returns whether the storage holds a catalog, with or without an ID. */
-    public boolean hasContent() throws IOException {
-        try (Stream<Path> children = directory == null ? Stream.ofNullable(database) : Files.list(directory)) {
-            return findMissingCatalogFile().isEmpty() && children.findAny().isPresent();
-        }
+    /** Returns whether the storage holds a catalog, with or without an ID. A mount point can have other files. */
+    public boolean hasContent() {
+        return findMissingCatalogFile().isEmpty()
+                && (hasLog
+                        || directory == null
+                        || Files.exists(directory.resolve(FILE_NAME))
+                        || new LocalStorage()
+                                .listAllFiles(directory.toString()).keySet().stream()
+                                        .anyMatch(file -> file.endsWith(".metadata.json")));
     }
 
     /** Returns which ID file lacks the configured ID. */
