@@ -1,5 +1,7 @@
 package dev.bobbin.cli.local;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import dev.bobbin.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +62,16 @@ class LocalWarehousesTest {
 
         assertThatThrownBy(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), new HashMap<>(properties)))
                 .hasMessageContaining("had a warehouse at an earlier start");
+    }
+
+    @Test
+    @ExpectedFailure("unseen-mount-point-becomes-warehouse")
+    void aFirstStartWithoutTheMountCreatesNoWarehouse(@TempDir Path mountPoint) {
+        Map<String, String> properties = new HashMap<>(Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", mountPoint.toString()));
+
+        var _ = catchThrowable(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties));
+
+        assertThat(mountPoint).isEmptyDirectory();
     }
 
     private String getWarehouseId() throws IOException {
