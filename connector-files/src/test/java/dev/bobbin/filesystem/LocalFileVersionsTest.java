@@ -17,6 +17,7 @@ import dev.bobbin.spi.ScanProgressListener;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
@@ -70,6 +71,15 @@ class LocalFileVersionsTest {
     void anotherHostNoticesAReplacementOfItsOwnCopy() throws IOException {
         listFile("a.csv", "n\n1\n", false);
         rewriteFile("n\n2\n");
+
+        assertThatThrownBy(() -> scanFirstSplit(getRemoteHandle())).hasMessageContaining("a.csv changed");
+    }
+
+    @Test
+    @ExpectedFailure("file-replaced-with-equal-size-and-time")
+    void theOnlyReaderNoticesAReplacementBeyondTheFirstRows() throws IOException {
+        listFile("a.csv", CSV_TEXT + "1\n", false);
+        rewriteFile(CSV_TEXT + "2\n");
 
         assertThatThrownBy(() -> scanFirstSplit(getRemoteHandle())).hasMessageContaining("a.csv changed");
     }

@@ -1,11 +1,11 @@
 package dev.bobbin.cli.local;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import dev.bobbin.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +67,8 @@ class LocalWarehousesTest {
     @Test
     @ExpectedFailure("unseen-mount-point-becomes-warehouse")
     void aFirstStartWithoutTheMountCreatesNoWarehouse(@TempDir Path mountPoint) {
-        Map<String, String> properties = new HashMap<>(Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", mountPoint.toString()));
+        Map<String, String> properties =
+                new HashMap<>(Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", mountPoint.toString()));
 
         var _ = catchThrowable(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties));
 
