@@ -48,3 +48,22 @@ None of the rejected options was built.
 
 A cluster keeps the keys under which a gateway registered a statement until the query expires, returns the same query for the same keys, and
 cancels by them. A later move of a read can register it in a second cluster under such keys, and again let the client's poll start it.
+
+## What a second reading found
+
+Each of these confirmed or lost a cancel whose write could still commit.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A restore with two clusters | The statement was registered in the other cluster. With real processes, `kill_query` stopped only that registration, the write committed, and `attach_query` reported `ABANDONED_QUERY` for another committed write | `OwnerLookup` first asks the logs, and a cancel by ID reaches every cluster |
+| A restore while the owner has no leader | The tombstone's missing reply was ignored | Status 503 |
+| A cluster is added after a cancel during an outage of the store | Its log lacked the tombstone | A tombstone also makes a cluster the owner |
+| The gateway dies while a paused leader has the cancel | The cancel was stored only after the first attempt of 5 s. With JDBC, the write committed | It is stored after 250 ms |
+| Several unconfirmed cancels | They were delivered one at a time, and a new leader waits only a second | 64 at a time for each cluster |
+| `COMMIT_OUTCOME_UNKNOWN` | Any failure counted as a successful cancel | Status 409 |
+
+Requiring every cluster's answer for every cancel in the queue was rejected, since a missing leader is a common reason to wait there. Only a
+statement that is older than the gateway or the store's last outage needs it. The lookup skips a cluster without a leader, which would
+otherwise block the queue of the others.
+
+Restarting all client timeouts also had no bound: gateways that restarted every few minutes kept an abandoned query forever.

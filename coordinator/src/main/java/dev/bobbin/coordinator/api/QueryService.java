@@ -98,6 +98,6 @@ public interface QueryService {
     /** Logs the cancellation of the statements that have one of {@code keys}, now or later. Returns those that are registered. */
     CompletableFuture<List<QueryId>> addTombstones(List<String> keys);
 
-    /** Returns whether a query that has one of {@code cancellationKeys} has started. */
-    CompletableFuture<Boolean> hasStartedQuery(List<String> cancellationKeys);
+    /** Returns whether the log has the start or a tombstone of the statement that has {@code cancellationKeys}. */
+    CompletableFuture<Boolean> ownsStatement(List<String> cancellationKeys);
 }

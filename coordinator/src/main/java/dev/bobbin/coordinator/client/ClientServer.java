@@ -58,7 +58,7 @@ public final class ClientServer implements AutoCloseable {
         routes.add("PUT", CoordinatorPaths.CLUSTER_DRAIN, guard.apply(_ -> status.setClusterDraining(true)));
         routes.add("DELETE", CoordinatorPaths.CLUSTER_DRAIN, guard.apply(_ -> status.setClusterDraining(false)));
         routes.add("POST", CoordinatorPaths.TOMBSTONES, guard.apply(status::addTombstones));
-        routes.add("POST", CoordinatorPaths.START_LOOKUP, guard.apply(status::lookUpStart));
+        routes.add("POST", CoordinatorPaths.OWNER_LOOKUP, guard.apply(status::lookUpOwner));
         MonitoringRoutes.addTo(routes, registry, status::findReadinessProblem);
         HttpServer.Options options = new HttpServer.Options(
                 false,

@@ -195,8 +195,8 @@ final class StatusEndpoints {
         return HttpReply.ofJson(ServiceCalls.await(service.addTombstones(readKeys(call))));
     }
 
-    HttpReply lookUpStart(HttpCall call) throws InterruptedException {
-        return HttpReply.ofJson(ServiceCalls.await(service.hasStartedQuery(readKeys(call))));
+    HttpReply lookUpOwner(HttpCall call) throws InterruptedException {
+        return HttpReply.ofJson(ServiceCalls.await(service.ownsStatement(readKeys(call))));
     }
 
     private static List<String> readKeys(HttpCall call) throws InterruptedException {

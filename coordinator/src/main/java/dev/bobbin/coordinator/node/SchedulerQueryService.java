@@ -176,8 +176,8 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasStartedQuery(List<String> cancellationKeys) {
-        return callLeader(requests -> CompletableFuture.completedFuture(requests.hasStartedQuery(cancellationKeys)));
+    public CompletableFuture<Boolean> ownsStatement(List<String> cancellationKeys) {
+        return callLeader(requests -> CompletableFuture.completedFuture(requests.ownsStatement(cancellationKeys)));
     }
 
     private CompletableFuture<Optional<byte[]>> readSpooledPage(

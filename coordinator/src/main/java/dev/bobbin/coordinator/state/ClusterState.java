@@ -228,7 +228,7 @@ public final class ClusterState {
         return clusterDraining;
     }
 
-    boolean hasTombstone(String key) {
+    public boolean hasTombstone(String key) {
         return tombstones.contains(key);
     }
 

@@ -71,7 +71,7 @@ public final class QueryQueue implements AutoCloseable {
     private final QueueStore store;
     private final Dispatcher dispatcher;
     private final ClusterRegistry clusters;
-    private final StartLookup startLookup;
+    private final OwnerLookup ownerLookup;
     private final int capacity;
     private final long maxBytes;
     private final Duration timeout;
@@ -96,7 +96,7 @@ public final class QueryQueue implements AutoCloseable {
         this.store = store;
         this.dispatcher = dispatcher;
         this.clusters = clusters;
-        startLookup = new StartLookup(clusters);
+        ownerLookup = new OwnerLookup(clusters);
         capacity = configuration.get(GatewayConfig.QUEUE_CAPACITY);
         timeout = configuration.get(GatewayConfig.QUEUE_TIMEOUT);
         maxBytes = configuration.get(GatewayConfig.QUEUE_MAX_SIZE);
@@ -281,7 +281,7 @@ public final class QueryQueue implements AutoCloseable {
 
     /** Returns whether a restore may have removed the store's record that a cluster has started {@code query}. */
     public boolean mayBeRestored(QueuedQueryHandle query) {
-        return startLookup.mayBeRestored(query);
+        return ownerLookup.mayBeRestored(query);
     }
 
     private boolean isTracked(QueueCancellation cancellation) {
@@ -349,7 +349,7 @@ public final class QueryQueue implements AutoCloseable {
             dispatchAll();
         } catch (StoreUnavailableException e) {
             storeFailed = true;
-            startLookup.recordStoreOutage();
+            ownerLookup.recordStoreOutage();
             throw e;
         } finally {
             storeOutage = storeFailed ? requireNonNullElse(storeOutage, Stopwatch.createStarted()) : null;
@@ -377,7 +377,7 @@ public final class QueryQueue implements AutoCloseable {
         // Capacity that becomes free during this pass must not let a later query overtake an earlier one.
         Map<List<String>, String> waitReasonsByUserAndGroup = new HashMap<>();
         RuntimeException rowFailure = null;
-        boolean leadersDiscovered = startLookup.awaitLeaderDiscovery();
+        boolean leadersDiscovered = ownerLookup.awaitLeaderDiscovery();
         boolean blocked = false;
         for (QueryId queryId : waiting) {
             try {
@@ -406,9 +406,9 @@ public final class QueryQueue implements AutoCloseable {
     private void dispatchQuery(Entry entry, Map<List<String>, String> waitReasons) throws InterruptedException {
         QueuedQueryHandle query = entry.query();
         if (mayBeRestored(query)) {
-            Optional<String> ownerId = startLookup.findOwnerId(query.queryId());
+            Optional<String> ownerId = ownerLookup.findOwnerId(query);
             if (ownerId.isPresent()) {
-                // The cluster answers with its existing registration, which restores the lost outcome.
+                // The cluster answers with the started query or a canceled one.
                 if (dispatcher.dispatchToOwner(ownerId.get(), () -> claimStatement(query.queryId()))
                         instanceof DispatchResult.Answered answered) {
                     resolveQuery(query, answered.reply());

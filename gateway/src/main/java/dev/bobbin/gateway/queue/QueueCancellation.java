@@ -31,10 +31,14 @@ public record QueueCancellation(
 
     /** Returns the keys of the authorized cancellations of {@code query}. */
     static List<String> listKeys(QueuedQuery query) {
+        return listKeys(query.queryId(), query.slug(), query.statement().session().user());
+    }
+
+    static List<String> listKeys(QueryId queryId, String querySlug, String user) {
         List<String> keys = new ArrayList<>();
-        for (String slug : Arrays.asList(query.slug(), null)) {
-            for (String owner : Arrays.asList(query.statement().session().user(), null)) {
-                keys.add(new QueueCancellation(query.queryId(), slug, owner).formatKey());
+        for (String slug : Arrays.asList(querySlug, null)) {
+            for (String owner : Arrays.asList(user, null)) {
+                keys.add(new QueueCancellation(queryId, slug, owner).formatKey());
             }
         }
         return keys;

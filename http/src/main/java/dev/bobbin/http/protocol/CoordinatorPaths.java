@@ -7,8 +7,8 @@ public final class CoordinatorPaths {
     /** A POST logs the keys in its JSON array, and returns the IDs of the queries that have one; see {@link ProtocolHeaders#CANCELLATION_KEYS}. */
     public static final String TOMBSTONES = CLUSTER + "/tombstones";
 
-    /** A POST returns whether a query that has one of the cancellation keys in its JSON array has started. It changes nothing. */
-    public static final String START_LOOKUP = CLUSTER + "/start-lookup";
+    /** A POST returns whether the log has the start or a tombstone of the statement whose cancellation keys are in its JSON array. */
+    public static final String OWNER_LOOKUP = CLUSTER + "/owner-lookup";
 
     /** A POST counts as a request of every query's client. */
     public static final String CLIENT_HEARTBEAT = CLUSTER + "/client-heartbeat";

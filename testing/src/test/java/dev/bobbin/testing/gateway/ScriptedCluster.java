@@ -318,9 +318,9 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Boolean> hasStartedQuery(List<String> cancellationKeys) {
+        public CompletableFuture<Boolean> ownsStatement(List<String> cancellationKeys) {
             return callLeader(() -> completedFuture(
-                    findByCancellationKeys(cancellationKeys).stream().anyMatch(query -> query.started)));
+                    cancellationKeys.stream().anyMatch(tombstones::contains) || findByCancellationKeys(cancellationKeys).stream().anyMatch(query -> query.started)));
         }
 
         @Override

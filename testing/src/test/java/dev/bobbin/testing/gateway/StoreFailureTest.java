@@ -4,6 +4,7 @@ import static dev.bobbin.testing.gateway.RawClient.getErrorName;
 import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.http.Json;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.thread.Polling;
@@ -299,6 +300,24 @@ class StoreFailureTest {
         Await.until(() -> !cluster.tombstones.isEmpty());
 
         assertThat(finishWithoutFirstGateway(queued)).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    void aCancellationDuringAnOutageAlsoHoldsForAClusterThatIsAddedLater() throws SQLException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        startQueueOutage();
+        assertThat(client.getStatus("DELETE", "/api/v1/queries/" + RawClient.getId(queued))).isEqualTo(204);
+        deployment.stopGateway("first");
+        endQueueOutage();
+
+        RawClient second = deployment.startReadyGateway("second");
+        ScriptedCluster added = new ScriptedCluster("c2", Map.of());
+        deployment.clusters.add(added);
+        second.sendForJson("PUT", "/api/v1/clusters/c2", Json.MAPPER.writeValueAsString(Map.of("coordinators", added.getUris())));
+
+        assertThat(second.finish(queued).at("/error/errorName").asString("no error")).isEqualTo("USER_CANCELED");
+        assertThat(added.countStarted()).isZero();
     }
 
     @Test

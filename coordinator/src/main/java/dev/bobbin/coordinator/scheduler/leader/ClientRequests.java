@@ -310,8 +310,8 @@ public final class ClientRequests {
                         findByCancellationKeys(keys).stream().map(Query::getId).toList());
     }
 
-    public boolean hasStartedQuery(List<String> cancellationKeys) {
-        return findByCancellationKeys(cancellationKeys).stream().anyMatch(Query::hasStarted);
+    public boolean ownsStatement(List<String> cancellationKeys) {
+        return cancellationKeys.stream().anyMatch(context.getState()::hasTombstone) || findByCancellationKeys(cancellationKeys).stream().anyMatch(Query::hasStarted);
     }
 
     private List<Query> findByCancellationKeys(List<String> keys) {

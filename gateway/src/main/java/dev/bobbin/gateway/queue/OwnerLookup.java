@@ -16,8 +16,8 @@ import java.util.Optional;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
 
-/** Finds the cluster that has started a statement which a restored store shows as waiting. */
-final class StartLookup {
+/** Finds the cluster that has started or canceled a statement which the store shows as waiting, as after a restore or an outage. */
+final class OwnerLookup {
     private static final Duration ANSWER_RETENTION = Duration.ofMinutes(1);
 
     /** A leader that answers probes but no lookups would otherwise delay each waiting statement by a request's timeout. */
@@ -27,7 +27,7 @@ final class StartLookup {
 
     private final ClusterRegistry clusters;
 
-    /** An answer stays valid, because any later start follows an outcome in the store. */
+    /** An answer stays valid, because the store records any later dispatch or cancel until its next outage. */
     private final Cache<Lookup, Boolean> answers =
             Caffeine.newBuilder().expireAfterAccess(ANSWER_RETENTION).build();
 
@@ -36,7 +36,7 @@ final class StartLookup {
 
     private volatile long lastStoreOutageEpochMillis = System.currentTimeMillis();
 
-    StartLookup(ClusterRegistry clusters) {
+    OwnerLookup(ClusterRegistry clusters) {
         this.clusters = clusters;
     }
 
@@ -61,17 +61,17 @@ final class StartLookup {
     }
 
     /** Skips a cluster without a leader, since a second registration of a started statement is never polled. */
-    Optional<String> findOwnerId(QueryId queryId) throws InterruptedException {
+    Optional<String> findOwnerId(QueuedQueryHandle query) throws InterruptedException {
         for (Cluster cluster : clusters.getAll()) {
-            if (hasStarted(cluster, queryId)) {
+            if (isOwner(cluster, query)) {
                 return Optional.of(cluster.getId());
             }
         }
         return Optional.empty();
     }
 
-    private boolean hasStarted(Cluster cluster, QueryId queryId) throws InterruptedException {
-        Lookup lookup = new Lookup(cluster.getId(), queryId);
+    private boolean isOwner(Cluster cluster, QueuedQueryHandle query) throws InterruptedException {
+        Lookup lookup = new Lookup(cluster.getId(), query.queryId());
         Boolean answer = answers.getIfPresent(lookup);
         if (answer != null) {
             return answer;
@@ -80,19 +80,19 @@ final class StartLookup {
                 || unresponsiveClusterIds.getIfPresent(cluster.getId()) != null) {
             return false;
         }
-        String body = Json.MAPPER.writeValueAsString(List.of(new QueueCancellation(queryId, null, null).formatKey()));
+        String body = Json.MAPPER.writeValueAsString(QueueCancellation.listKeys(query.queryId(), query.slug(), query.getUser()));
         Optional<HttpReply> reply = cluster.getLeader()
                 .sendOnce(
-                        new OutgoingRequest("POST", CoordinatorPaths.START_LOOKUP, HttpFields.EMPTY, body),
+                        new OutgoingRequest("POST", CoordinatorPaths.OWNER_LOOKUP, HttpFields.EMPTY, body),
                         Deadline.after(Duration.ZERO));
         if (reply.isEmpty()) {
             unresponsiveClusterIds.put(cluster.getId(), true);
             return false;
         }
         // A cluster of an earlier release answers with status 404.
-        boolean started =
+        boolean owner =
                 reply.get().status() == HttpStatus.OK_200 && reply.get().parseJson(Boolean.class);
-        answers.put(lookup, started);
-        return started;
+        answers.put(lookup, owner);
+        return owner;
     }
 }
