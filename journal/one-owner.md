@@ -63,7 +63,8 @@ Each of these confirmed or lost a cancel whose write could still commit.
 | `COMMIT_OUTCOME_UNKNOWN` | Any failure counted as a successful cancel | Status 409 |
 
 Requiring every cluster's answer for every cancel in the queue was rejected, since a missing leader is a common reason to wait there. Only a
-statement that is older than the gateway or the store's last outage needs it. The lookup skips a cluster without a leader, which would
+statement that is older than the gateway or the store's last outage needs it. That criterion alone was a wrong guess: PostgreSQL was restored
+within the pool's connection timeout, so no request failed. A statement that reappears in the queue now counts too. The lookup skips a cluster without a leader, which would
 otherwise block the queue of the others.
 
 Restarting all client timeouts also had no bound: gateways that restarted every few minutes kept an abandoned query forever.

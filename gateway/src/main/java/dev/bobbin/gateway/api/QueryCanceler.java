@@ -113,12 +113,13 @@ public final class QueryCanceler {
             Deadline deadline)
             throws InterruptedException {
         // A submitter that still uses its URL in the queue has started nothing.
-        boolean mayHaveLostStart = cancellation.slug() == null && queue.mayBeRestored(query);
+        boolean fromSubmitter = cancellation.slug() != null;
+        boolean mayHaveLostStart = !fromSubmitter && queue.mayBeRestored(query);
         Optional<QueryId> clusterQueryId = queue.failIfWaiting(query, failure);
         if (clusterQueryId.isPresent()) {
             boolean started = hasStarted(clusterQueryId.get());
             HttpReply reply = stopInCluster(clusterQueryId.get(), request, deadline);
-            if (started || !mayHaveLostStart || reply.status() != HttpStatus.NO_CONTENT_204) {
+            if (started || fromSubmitter || reply.status() != HttpStatus.NO_CONTENT_204) {
                 return Optional.of(reply);
             }
         }

@@ -11,7 +11,6 @@ import dev.bobbin.http.Json;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
@@ -22,6 +21,8 @@ final class OwnerLookup {
 
     /** A leader that answers probes but no lookups would otherwise delay each waiting statement by a request's timeout. */
     private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+
+    private static final int MAX_REAPPEARED_COUNT = 100_000;
 
     private record Lookup(String clusterId, QueryId queryId) {}
 
@@ -34,6 +35,9 @@ final class OwnerLookup {
     private final Cache<String, Boolean> unresponsiveClusterIds =
             Caffeine.newBuilder().expireAfterWrite(RETRY_DELAY).build();
 
+    private final Cache<QueryId, Boolean> reappearedIds =
+            Caffeine.newBuilder().maximumSize(MAX_REAPPEARED_COUNT).build();
+
     private volatile long lastStoreOutageEpochMillis = System.currentTimeMillis();
 
     OwnerLookup(ClusterRegistry clusters) {
@@ -45,9 +49,16 @@ final class OwnerLookup {
         answers.invalidateAll();
     }
 
-    /** Returns whether {@code query} is older than this gateway or than the store's latest outage, either of which can hide a restore. */
+    /** Records that the store shows a query as waiting which it did not show before. A short restart of a database fails no request. */
+    void recordReappearance(QueryId queryId) {
+        reappearedIds.put(queryId, true);
+        clusters.getAll().forEach(cluster -> answers.invalidate(new Lookup(cluster.getId(), queryId)));
+    }
+
+    /** Returns whether {@code query} has reappeared, or is older than this gateway or the store's latest outage, which can hide that. */
     boolean mayBeRestored(QueuedQueryHandle query) {
-        return query.summary().createdEpochMillis() <= lastStoreOutageEpochMillis;
+        return query.summary().createdEpochMillis() <= lastStoreOutageEpochMillis
+                || reappearedIds.getIfPresent(query.queryId()) != null;
     }
 
     /** Returns false while a gateway that has just started is still looking for a cluster's leader. */
@@ -80,7 +91,8 @@ final class OwnerLookup {
                 || unresponsiveClusterIds.getIfPresent(cluster.getId()) != null) {
             return false;
         }
-        String body = Json.MAPPER.writeValueAsString(QueueCancellation.listKeys(query.queryId(), query.slug(), query.getUser()));
+        String body = Json.MAPPER.writeValueAsString(
+                QueueCancellation.listKeys(query.queryId(), query.slug(), query.getUser()));
         Optional<HttpReply> reply = cluster.getLeader()
                 .sendOnce(
                         new OutgoingRequest("POST", CoordinatorPaths.OWNER_LOOKUP, HttpFields.EMPTY, body),
@@ -90,8 +102,7 @@ final class OwnerLookup {
             return false;
         }
         // A cluster of an earlier release answers with status 404.
-        boolean owner =
-                reply.get().status() == HttpStatus.OK_200 && reply.get().parseJson(Boolean.class);
+        boolean owner = reply.get().status() == HttpStatus.OK_200 && reply.get().parseJson(Boolean.class);
         answers.put(lookup, owner);
         return owner;
     }

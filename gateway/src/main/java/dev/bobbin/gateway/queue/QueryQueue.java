@@ -61,6 +61,9 @@ public final class QueryQueue implements AutoCloseable {
     /** Well below the default of {@code query.result-retention}, for which a cluster knows an ended query. */
     private static final Duration MAX_ENTRY_STALENESS = Duration.ofMinutes(5);
 
+    /** Above the time for which a POST is held, and below that for which {@code knownOutcomeIds} keeps an ID. */
+    private static final Duration MAX_NEW_QUERY_AGE = Duration.ofSeconds(45);
+
     public static final String STORE_OUTAGE_REASON = "The gateway's store is unavailable";
     public static final String PRECEDING_QUERIES_REASON = "Earlier queries are waiting in the gateway";
 
@@ -330,9 +333,12 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     private Entry trackQuery(QueuedQueryHandle query) {
-        return entries.computeIfAbsent(
-                query.queryId(),
-                _ -> new Entry(query, new CountDownLatch(1), new AtomicReference<>(PRECEDING_QUERIES_REASON)));
+        return entries.computeIfAbsent(query.queryId(), queryId -> {
+            if (knownOutcomeIds.getIfPresent(queryId) != null || query.getAge().compareTo(MAX_NEW_QUERY_AGE) > 0) {
+                ownerLookup.recordReappearance(queryId);
+            }
+            return new Entry(query, new CountDownLatch(1), new AtomicReference<>(PRECEDING_QUERIES_REASON));
+        });
     }
 
     private void untrackQuery(QueryId queryId) {

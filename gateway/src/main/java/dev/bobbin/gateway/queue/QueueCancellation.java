@@ -31,7 +31,8 @@ public record QueueCancellation(
 
     /** Returns the keys of the authorized cancellations of {@code query}. */
     static List<String> listKeys(QueuedQuery query) {
-        return listKeys(query.queryId(), query.slug(), query.statement().session().user());
+        return listKeys(
+                query.queryId(), query.slug(), query.statement().session().user());
     }
 
     static List<String> listKeys(QueryId queryId, String querySlug, String user) {

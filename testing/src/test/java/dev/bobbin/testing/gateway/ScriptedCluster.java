@@ -319,8 +319,8 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Boolean> ownsStatement(List<String> cancellationKeys) {
-            return callLeader(() -> completedFuture(
-                    cancellationKeys.stream().anyMatch(tombstones::contains) || findByCancellationKeys(cancellationKeys).stream().anyMatch(query -> query.started)));
+            return callLeader(() -> completedFuture(cancellationKeys.stream().anyMatch(tombstones::contains)
+                    || findByCancellationKeys(cancellationKeys).stream().anyMatch(query -> query.started)));
         }
 
         @Override

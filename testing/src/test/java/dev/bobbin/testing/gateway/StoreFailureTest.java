@@ -4,13 +4,13 @@ import static dev.bobbin.testing.gateway.RawClient.getErrorName;
 import static dev.bobbin.testing.gateway.RawClient.getNextPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.http.Json;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.util.Deadline;
+import dev.bobbin.http.Json;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -207,6 +207,21 @@ class StoreFailureTest {
                 .isEqualTo(409);
     }
 
+    @Test
+    void aQueryThatReappearsInARunningGatewayReachesTheClusterThatHasRunIt() {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = enqueueDetachedQuery(client);
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        String clusterQueryId = RawClient.getId(client.finish(queued));
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            database.update("UPDATE queued_query SET outcome_millis = NULL, outcome_json = NULL");
+        }
+
+        Await.until(() -> RawClient.getId(client.poll(queued)).equals(clusterQueryId));
+    }
+
     /** The submitter has left, as it does once it has canceled its query or read the result. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -307,16 +322,19 @@ class StoreFailureTest {
         RawClient client = deployment.startReadyGateway("first");
         JsonNode queued = client.poll(enqueueDetachedQuery(client));
         startQueueOutage();
-        assertThat(client.getStatus("DELETE", "/api/v1/queries/" + RawClient.getId(queued))).isEqualTo(204);
+        assertThat(client.getStatus("DELETE", "/api/v1/queries/" + RawClient.getId(queued)))
+                .isEqualTo(204);
         deployment.stopGateway("first");
         endQueueOutage();
 
         RawClient second = deployment.startReadyGateway("second");
         ScriptedCluster added = new ScriptedCluster("c2", Map.of());
         deployment.clusters.add(added);
-        second.sendForJson("PUT", "/api/v1/clusters/c2", Json.MAPPER.writeValueAsString(Map.of("coordinators", added.getUris())));
+        second.sendForJson(
+                "PUT", "/api/v1/clusters/c2", Json.MAPPER.writeValueAsString(Map.of("coordinators", added.getUris())));
 
-        assertThat(second.finish(queued).at("/error/errorName").asString("no error")).isEqualTo("USER_CANCELED");
+        assertThat(second.finish(queued).at("/error/errorName").asString("no error"))
+                .isEqualTo("USER_CANCELED");
         assertThat(added.countStarted()).isZero();
     }
 

@@ -311,7 +311,8 @@ public final class ClientRequests {
     }
 
     public boolean ownsStatement(List<String> cancellationKeys) {
-        return cancellationKeys.stream().anyMatch(context.getState()::hasTombstone) || findByCancellationKeys(cancellationKeys).stream().anyMatch(Query::hasStarted);
+        return cancellationKeys.stream().anyMatch(context.getState()::hasTombstone)
+                || findByCancellationKeys(cancellationKeys).stream().anyMatch(Query::hasStarted);
     }
 
     private List<Query> findByCancellationKeys(List<String> keys) {
