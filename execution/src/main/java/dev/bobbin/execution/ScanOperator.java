@@ -7,7 +7,6 @@ import dev.bobbin.execution.operator.BatchFilter;
 import dev.bobbin.execution.operator.ColumnSubset;
 import dev.bobbin.execution.operator.Sources;
 import dev.bobbin.execution.task.TaskContext;
-import dev.bobbin.execution.task.TaskEnvironment;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.functions.expression.RowSelector;
@@ -59,7 +58,7 @@ public final class ScanOperator {
                 createFilters(scan, pushedConjuncts, runtimeFilters, task),
                 createPruningPredicate(scan, pushedConjuncts, runtimeFilters),
                 yieldHook);
-        BatchSource rows = openSplits(scan.table(), splits, request, task.getEnvironment());
+        BatchSource rows = openSplits(scan.table(), splits, request, task);
         if (fullyPushed) {
             return rows;
         }
@@ -68,16 +67,16 @@ public final class ScanOperator {
     }
 
     private static BatchSource openSplits(
-            TableHandle table, List<Split> splits, ScanRequest request, TaskEnvironment environment) {
+            TableHandle table, List<Split> splits, ScanRequest request, TaskContext task) {
         if (SavedRows.isSaved(table)) {
             return Sources.concatenate(splits.size(), index -> SavedRows.openSplit(splits.get(index), request));
         }
-        Catalog catalog = environment.getCatalogs().getCatalog(table.catalog());
+        Catalog catalog = task.getEnvironment().getCatalogs().getCatalog(table.catalog());
         Function<Split, BatchSource> opener = split -> catalog.openSplit(table, split, request);
         return switch (catalog.getReadLatency(table)) {
             case NONE -> Sources.concatenate(splits.size(), index -> opener.apply(splits.get(index)));
             case DISK -> new ReadAheadSource(splits, opener);
-            case NETWORK -> new ReadAheadSource(splits, opener, environment::awaitStorage);
+            case NETWORK -> new RemoteScan(splits, opener, task);
         };
     }
 

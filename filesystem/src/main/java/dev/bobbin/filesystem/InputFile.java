@@ -17,7 +17,12 @@ public interface InputFile extends AutoCloseable {
     void read(long position, byte[] buffer, int offset, int length);
 
     /** Announces the ranges that will be read, each from its start to its end. */
-    default void prefetch(List<Range> ranges) {}
+    default void prefetch(List<Range> ranges) {
+        prefetch(ranges, List.of());
+    }
+
+    /** Also announces {@code deferredRanges}, which are read only if a row passes the scan's filters. It replaces earlier announcements. */
+    default void prefetch(List<Range> ranges, List<Range> deferredRanges) {}
 
     /** Fails if the bytes that were read may not be those of the version that {@link #getEntry()} describes. */
     @Override

@@ -223,7 +223,7 @@ public final class LocalStorage implements FileStorage {
         }
 
         @Override
-        public void prefetch(List<Range> ranges) {
+        public void prefetch(List<Range> ranges, List<Range> deferredRanges) {
             ReadAdvice.adviseFile(
                     path,
                     advice -> ranges.forEach(

@@ -2,59 +2,30 @@ package dev.bobbin.filesystem;
 
 import com.google.common.collect.Iterables;
 import dev.bobbin.spi.io.BackgroundIo;
-import java.util.ArrayList;
-import java.util.Comparator;
+import dev.bobbin.spi.io.PrefetchQueue;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Hides the latency of an object store. Announced ranges are fetched in blocks ahead of their reader, and small
- * neighboring ranges share one request.
- */
+/** Hides the latency of an object store: announced ranges are fetched in blocks, through the scan's {@link PrefetchQueue}. */
 final class PrefetchingFile implements InputFile {
-    /** A scan holds a few blocks for each column, outside its task's memory, so they shrink with the heap. */
-    static final int BLOCK_BYTES =
-            Math.clamp(Long.highestOneBit(Runtime.getRuntime().maxMemory() / 768), 256 << 10, 4 << 20);
+    /** The blocks after a reader's current one that are fetched even if other ranges hold all of the queue's memory. */
+    private static final int MIN_BLOCKS_AHEAD = 2;
 
-    private static final int BLOCKS_AHEAD = 2;
-    private static final int MAX_GAP_BYTES = 256 * 1024;
-
-    private final class Block {
-        private final Range range;
-        /** The offset of the announced range, or of the merged ranges, that this block is a part of. */
-        private final long sequenceOffset;
-
-        private @Nullable CompletableFuture<byte[]> bytes;
-
-        Block(Range range, long sequenceOffset) {
-            this.range = range;
-            this.sequenceOffset = sequenceOffset;
-        }
-
-        CompletableFuture<byte[]> startFetch() {
-            if (bytes == null) {
-                bytes = BackgroundIo.supply(() -> fetcher.apply(range));
-            }
-            return bytes;
-        }
-
-        void release() {
-            if (bytes != null) {
-                bytes.cancel(false);
-                bytes = null;
-            }
-        }
-    }
+    private record Block(PlannedRead read, PrefetchQueue.Fetch fetch) {}
 
     private final FileEntry entry;
-    private final Function<Range, byte[]> fetcher;
+    private final Function<Range, CompletableFuture<byte[]>> fetcher;
+    private final PrefetchQueue.SplitFetches fetches = PrefetchQueue.getCurrentSplit();
     private final TreeMap<Long, Block> blocks = new TreeMap<>();
 
-    PrefetchingFile(FileEntry entry, Function<Range, byte[]> fetcher) {
+    /** The blocks of the last announcement, by whether they are deferred, until one of their kind is read. */
+    private final Map<Boolean, List<Block>> unreadBlocks = new TreeMap<>();
+
+    PrefetchingFile(FileEntry entry, Function<Range, CompletableFuture<byte[]>> fetcher) {
         this.entry = entry;
         this.fetcher = fetcher;
     }
@@ -65,35 +36,18 @@ final class PrefetchingFile implements InputFile {
     }
 
     @Override
-    public void prefetch(List<Range> ranges) {
-        for (Range range : mergeNeighbors(ranges)) {
-            for (long offset = range.offset(); offset < range.getEnd(); offset += BLOCK_BYTES) {
-                Block block =
-                        new Block(new Range(offset, Math.min(BLOCK_BYTES, range.getEnd() - offset)), range.offset());
-                blocks.put(offset, block);
-                if (offset == range.offset()) {
-                    var _ = block.startFetch();
-                }
-            }
+    public void prefetch(List<Range> ranges, List<Range> deferredRanges) {
+        List<Block> announced = PlannedRead.planReads(ranges, deferredRanges, fetches.getLimitBytes()).stream()
+                .map(read -> new Block(read, fetches.createFetch(read.range().length(), () -> fetcher.apply(read.range()))))
+                .toList();
+        releaseBlocks(blocks.values());
+        blocks.clear();
+        announced.forEach(block -> blocks.put(block.read().range().offset(), block));
+        for (boolean isDeferred : List.of(false, true)) {
+            List<Block> group = announced.stream().filter(block -> block.read().isDeferred() == isDeferred).toList();
+            unreadBlocks.put(isDeferred, group);
+            fetches.enqueueFetches(group.stream().map(Block::fetch).toList(), isDeferred);
         }
-    }
-
-    private static List<Range> mergeNeighbors(List<Range> ranges) {
-        List<Range> merged = new ArrayList<>();
-        for (Range range :
-                ranges.stream().sorted(Comparator.comparingLong(Range::offset)).toList()) {
-            Range last = Iterables.getLast(merged, null);
-            if (last != null
-                    && range.offset() - last.getEnd() <= MAX_GAP_BYTES
-                    && range.getEnd() - last.offset() <= BLOCK_BYTES) {
-                merged.set(
-                        merged.size() - 1,
-                        new Range(last.offset(), Math.max(last.getEnd(), range.getEnd()) - last.offset()));
-            } else {
-                merged.add(range);
-            }
-        }
-        return merged;
     }
 
     @Override
@@ -101,12 +55,11 @@ final class PrefetchingFile implements InputFile {
         for (int done = 0; done < length; ) {
             long start = position + done;
             Map.Entry<Long, Block> floor = blocks.floorEntry(start);
-            if (floor == null || floor.getValue().range.getEnd() <= start) {
-                System.arraycopy(
-                        fetcher.apply(new Range(start, length - done)), 0, buffer, offset + done, length - done);
+            if (floor == null || floor.getValue().read().range().getEnd() <= start) {
+                System.arraycopy(fetchUnannounced(new Range(start, length - done)), 0, buffer, offset + done, length - done);
                 return;
             }
-            Range range = floor.getValue().range;
+            Range range = floor.getValue().read().range();
             int count = (int) Math.min(length - done, range.getEnd() - start);
             System.arraycopy(
                     awaitBlock(floor.getValue()), (int) (start - range.offset()), buffer, offset + done, count);
@@ -114,20 +67,48 @@ final class PrefetchingFile implements InputFile {
         }
     }
 
+    private byte[] fetchUnannounced(Range range) {
+        CompletableFuture<byte[]> bytes = fetcher.apply(range);
+        try {
+            return BackgroundIo.awaitCancellably(bytes);
+        } finally {
+            bytes.cancel(true);
+        }
+    }
+
     private byte[] awaitBlock(Block block) {
-        CompletableFuture<byte[]> bytes = block.startFetch();
-        long offset = block.range.offset();
-        blocks.subMap(block.sequenceOffset, offset).values().forEach(Block::release);
-        for (Block next : Iterables.limit(blocks.tailMap(offset, false).values(), BLOCKS_AHEAD)) {
-            if (next.sequenceOffset == block.sequenceOffset) {
-                var _ = next.startFetch();
+        CompletableFuture<byte[]> bytes = block.fetch().start();
+        PlannedRead read = block.read();
+        List<Block> group = unreadBlocks.remove(read.isDeferred());
+        if (group != null) {
+            // The next batch needs the start of every column.
+            for (Block other : group) {
+                if (other.read().progress() == 0) {
+                    var _ = other.fetch().start();
+                }
+            }
+            fetches.enqueueFetches(group.stream().map(Block::fetch).toList(), false);
+        }
+        long offset = read.range().offset();
+        Collection<Block> passed = blocks.subMap(read.sequenceOffset(), offset).values();
+        releaseBlocks(passed);
+        passed.clear();
+        for (Block next : Iterables.limit(blocks.tailMap(offset, false).values(), MIN_BLOCKS_AHEAD)) {
+            if (next.read().sequenceOffset() == read.sequenceOffset()) {
+                var _ = next.fetch().start();
             }
         }
         return BackgroundIo.awaitCancellably(bytes);
     }
 
+    /** Dequeues all of them first, since the memory of one would start the next. */
+    private static void releaseBlocks(Collection<Block> released) {
+        released.forEach(block -> block.fetch().dequeue());
+        released.forEach(block -> block.fetch().release());
+    }
+
     @Override
     public void close() {
-        blocks.values().forEach(Block::release);
+        releaseBlocks(blocks.values());
     }
 }

@@ -52,7 +52,7 @@ public final class S3Storage implements FileStorage {
     private static final Logger LOG = LoggerFactory.getLogger(S3Storage.class);
     private static final Pattern LOCATION = Pattern.compile("s3[an]?://([^/]+)(?:/(.*))?", Pattern.DOTALL);
     private static final int MAX_ATTEMPT_COUNT = 10;
-    private static final int MAX_CONNECTION_COUNT = 512;
+    private static final int MAX_CONNECTION_COUNT = 1024;
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_KEYS_PER_DELETE = 1000;
     private static final int FORBIDDEN = 403;
@@ -73,6 +73,7 @@ public final class S3Storage implements FileStorage {
     }
 
     private final Supplier<S3Client> client;
+    private final HedgedReads hedgedReads = new HedgedReads();
 
     public S3Storage(Settings settings) {
         client = Suppliers.memoize(
@@ -136,7 +137,7 @@ public final class S3Storage implements FileStorage {
 
     @Override
     public InputFile openFile(FileEntry file) {
-        return new PrefetchingFile(file, range -> fetchRange(file, range));
+        return new PrefetchingFile(file, range -> hedgedReads.startRead(range.length(), () -> fetchRange(file, range)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.bobbin.formats.parquet;
 
+import dev.bobbin.spi.io.PrefetchQueue;
+import dev.bobbin.spi.scan.Predicates;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
@@ -33,6 +35,12 @@ public final class RowGroupSource implements ColumnSource {
     private final long[] readerPositions;
     private final int[] variableWidthColumns;
     private final IntPredicate isReadAfterFilters;
+    private final PrefetchQueue.SplitFetches fetches = PrefetchQueue.getCurrentSplit();
+
+    /** Whether few rows are expected to pass, so that not even the page headers of the other columns are read before one does. */
+    private final boolean isKeyLookup;
+
+    private boolean hasMatch;
 
     /** The batch of the last {@link #advance}, of which {@link #selectRange} makes a part the current one. */
     private long fullBatchStart;
@@ -43,14 +51,15 @@ public final class RowGroupSource implements ColumnSource {
 
     /** Takes ownership of {@code file}, and closes it with this source. */
     public RowGroupSource(InputFile file, ParquetFooter.RowGroup rowGroup, List<ColumnBinding> bindings) {
-        this(file, rowGroup, bindings, _ -> false);
+        this(file, rowGroup, bindings, _ -> false, false);
     }
 
     private RowGroupSource(
             InputFile file,
             ParquetFooter.RowGroup rowGroup,
             List<ColumnBinding> bindings,
-            IntPredicate isReadAfterFilters) {
+            IntPredicate isReadAfterFilters, boolean isKeyLookup) {
+this.isKeyLookup = isKeyLookup;
         this.isReadAfterFilters = isReadAfterFilters;
         this.file = file;
         this.rowGroup = rowGroup;
@@ -64,14 +73,28 @@ public final class RowGroupSource implements ColumnSource {
                     default -> false;
                 })
                 .toArray();
-        file.prefetch(bindings.stream()
-                .flatMapToInt(binding -> binding instanceof ColumnBinding.Stored stored
-                        ? stored.field().getLeafIndexes()
-                        : IntStream.empty())
-                .distinct()
+        IntPredicate isDeferred = fetches.expectsMatch(!isKeyLookup) ? _ -> false : isReadAfterFilters;
+        BitSet leaves = getLeaves(isDeferred.negate());
+        BitSet deferredLeaves = getLeaves(isDeferred);
+        deferredLeaves.andNot(leaves);
+        file.prefetch(getByteRanges(leaves), getByteRanges(deferredLeaves));
+    }
+
+    private BitSet getLeaves(IntPredicate includesColumn) {
+        BitSet leaves = new BitSet();
+        for (int column = 0; column < bindings.size(); column++) {
+            if (includesColumn.test(column) && bindings.get(column) instanceof ColumnBinding.Stored stored) {
+                stored.field().getLeafIndexes().forEach(leaves::set);
+            }
+        }
+        return leaves;
+    }
+
+    private List<InputFile.Range> getByteRanges(BitSet leaves) {
+        return leaves.stream()
                 .mapToObj(rowGroup.chunks()::get)
                 .map(chunk -> new InputFile.Range(chunk.offset(), chunk.sizeBytes()))
-                .toList());
+                .toList();
     }
 
     /** Scans a row group, and does not open the file if the group's statistics rule out a match. */
@@ -88,8 +111,18 @@ public final class RowGroupSource implements ColumnSource {
         BitSet filterColumns = new BitSet();
         request.filters().forEach(filter -> filter.columns().forEach(filterColumns::set));
         IntPredicate isReadAfterFilters = column -> !request.filters().isEmpty() && !filterColumns.get(column);
+        boolean isKeyLookup = filterColumns.stream()
+                .anyMatch(column -> hasManyDistinctValues(rowGroup, bindings.get(column))
+                        && Predicates.findAllowedValues(request.pruningPredicate(), column).isPresent());
         return new FilteringScan(
-                new RowGroupSource(storage.openFile(file), rowGroup, bindings, isReadAfterFilters), request);
+                new RowGroupSource(storage.openFile(file), rowGroup, bindings, isReadAfterFilters, isKeyLookup), request);
+    }
+
+    /** Few writers store distinct counts, but a column with few distinct values takes less than one byte a row. */
+    private static boolean hasManyDistinctValues(ParquetFooter.RowGroup rowGroup, ColumnBinding binding) {
+        return binding instanceof ColumnBinding.Stored stored
+                && stored.field() instanceof ParquetField.Primitive primitive
+                && rowGroup.chunks().get(primitive.leafIndex()).sizeBytes() >= rowGroup.rowCount();
     }
 
     @Override
@@ -98,8 +131,10 @@ public final class RowGroupSource implements ColumnSource {
         batchStart = fullBatchStart;
         batchSize = (int) Math.min(Batch.TARGET_ROW_COUNT, rowGroup.rowCount() - batchStart);
         for (int i = 0; i < variableWidthColumns.length && batchSize > 1; i++) {
-            batchSize = Math.min(
-                    batchSize, getRowLimit(variableWidthColumns[i], isReadAfterFilters.test(variableWidthColumns[i])));
+            int column = variableWidthColumns[i];
+            if (!(isKeyLookup && isReadAfterFilters.test(column))) {
+                batchSize = Math.min(batchSize, getRowLimit(column, isReadAfterFilters.test(column)));
+            }
         }
         fullBatchSize = batchSize;
         return batchSize;
@@ -108,10 +143,11 @@ public final class RowGroupSource implements ColumnSource {
     /** The size of nested rows is known only after the preceding ones are decoded, which waits until a row passes the filters. */
     @Override
     public int selectRange(int firstRow, int maxRowCount) {
+hasMatch = true;
         batchStart = fullBatchStart + firstRow;
         batchSize = maxRowCount;
         for (int column : variableWidthColumns) {
-            if (readers[column] instanceof NestedColumnReader && isReadAfterFilters.test(column)) {
+            if ((isKeyLookup || readers[column] instanceof NestedColumnReader) && isReadAfterFilters.test(column)) {
                 batchSize = Math.min(batchSize, getRowLimit(column, false));
             }
         }
@@ -232,6 +268,7 @@ public final class RowGroupSource implements ColumnSource {
                 reader.close();
             }
         }
+        fetches.recordFilterResult(hasMatch);
         file.close();
     }
 }

@@ -2,6 +2,7 @@ package dev.bobbin.spi.io;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.FutureTask;
 import com.google.common.base.Throwables;
 import dev.bobbin.core.thread.NormalPriorityExecutor;
 import java.util.concurrent.CancellationException;
@@ -13,9 +14,12 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Runs storage calls on virtual threads. */
+/** Runs storage calls in the background. */
 public final class BackgroundIo {
     private static final Executor THREADS = new NormalPriorityExecutor(Executors.newVirtualThreadPerTaskExecutor());
+
+    private static final Executor PLATFORM_THREADS = new NormalPriorityExecutor(
+            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("file-io-", 0).factory()));
 
     private static final ScopedValue<Waiter> WAITER = ScopedValue.newInstance();
 
@@ -49,12 +53,35 @@ public final class BackgroundIo {
         }
     }
 
+    /** Runs a network call on a virtual thread. */
     public static <T> CompletableFuture<T> supply(Supplier<T> call) {
         return CompletableFuture.supplyAsync(call, THREADS);
     }
 
-    public static CompletableFuture<Void> run(Runnable call) {
-        return CompletableFuture.runAsync(call, THREADS);
+    /** Runs a call that may block in a file system. On a virtual thread it would hold one of the few carrier threads meanwhile. */
+    public static <T> CompletableFuture<T> supplyOnPlatformThread(Supplier<T> call) {
+        return CompletableFuture.supplyAsync(call, PLATFORM_THREADS);
+    }
+
+    /** See {@link #supplyOnPlatformThread}. */
+    public static CompletableFuture<Void> runOnPlatformThread(Runnable call) {
+        return CompletableFuture.runAsync(call, PLATFORM_THREADS);
+    }
+
+    /** Completes {@code result} with a network call on a virtual thread, which is interrupted if {@code result} completes otherwise. */
+    public static <T> void completeInterruptibly(CompletableFuture<T> result, Supplier<T> call) {
+        FutureTask<T> task = new FutureTask<>(call::get) {
+            @Override
+            protected void done() {
+                switch (state()) {
+                    case SUCCESS -> result.complete(resultNow());
+                    case FAILED -> result.completeExceptionally(exceptionNow());
+                    case CANCELLED, RUNNING -> {}
+                }
+            }
+        };
+        var _ = result.whenComplete((_, _) -> task.cancel(true));
+        THREADS.execute(task);
     }
 
     /** Waits for a call and throws its own exception. */

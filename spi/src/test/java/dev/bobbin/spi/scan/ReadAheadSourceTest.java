@@ -58,8 +58,16 @@ class ReadAheadSourceTest {
             }
         };
         try (BatchSource source = new ReadAheadSource(
-                SPLITS, _ -> response.thenApply(_ -> createSource(1, () -> {})).join(), waiter)) {
+                SPLITS, _ -> response.thenApply(_ -> createSource(1, () -> {})).join(), waiter, 1 << 20)) {
             assertThat(source.next().rowCount()).isEqualTo(1);
+        }
+    }
+
+    /** A virtual thread that hangs in a mount keeps its carrier thread, of which there is one for each core. */
+    @Test
+    void opensLocalSplitsOnPlatformThreads() {
+        try (BatchSource source = new ReadAheadSource(SPLITS, _ -> createSource(Thread.currentThread().isVirtual() ? 2 : 1, () -> {}))) {
+            SPLITS.forEach(_ -> assertThat(source.next().rowCount()).isEqualTo(1));
         }
     }
 

@@ -25,7 +25,7 @@ final class PendingFiles {
         long sizeBytes = file.getRetainedBytes();
         retainedBytes += sizeBytes;
         files.add(new PendingFile(
-                BackgroundIo.run(() -> {
+                BackgroundIo.runOnPlatformThread(() -> {
                     try (file) {
                         file.finish();
                     }
