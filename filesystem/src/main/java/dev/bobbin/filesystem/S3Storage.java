@@ -51,9 +51,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 public final class S3Storage implements FileStorage {
     private static final Logger LOG = LoggerFactory.getLogger(S3Storage.class);
     private static final Pattern LOCATION = Pattern.compile("s3[an]?://([^/]+)(?:/(.*))?", Pattern.DOTALL);
-    private static final int MAX_ATTEMPT_COUNT = 10;
-    private static final int MAX_CONNECTION_COUNT = 1024;
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_KEYS_PER_DELETE = 1000;
     private static final int FORBIDDEN = 403;
     private static final int NOT_IMPLEMENTED = 501;
@@ -61,8 +58,11 @@ public final class S3Storage implements FileStorage {
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
 
-    /** @param endpoint null for AWS; another endpoint is addressed with the bucket in the path */
-    public record Settings(String region, @Nullable URI endpoint, Duration outageTimeout) {}
+    /**
+     * @param region null for the default
+     * @param endpoint null for AWS; another endpoint is addressed with the bucket in the path
+     */
+    public record Settings(@Nullable String region, @Nullable URI endpoint, Duration outageTimeout) {}
 
     record ObjectName(String bucket, String key) {
         static ObjectName parse(String location) {
@@ -73,38 +73,17 @@ public final class S3Storage implements FileStorage {
     }
 
     private final Supplier<S3Client> client;
+    private final OutageRetry deletionRetry;
     private final HedgedReads hedgedReads = new HedgedReads();
 
     public S3Storage(Settings settings) {
         client = Suppliers.memoize(
-                () -> new CredentialRetryingClient(createClient(settings), new OutageRetry(settings.outageTimeout())));
+                () -> S3Clients.createClient(settings));
+        deletionRetry = OutageRetryingClient.createShortRetry(settings.outageTimeout());
     }
 
     public static boolean isS3Location(String location) {
         return LOCATION.matcher(location).matches();
-    }
-
-    private static S3Client createClient(Settings settings) {
-        S3ClientBuilder builder = S3Client.builder()
-                .region(Region.of(settings.region()))
-                // Many compatible servers reject trailing checksums. Every page that Bobbin writes has its own CRC.
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTION_COUNT))
-                .overrideConfiguration(overrides -> overrides
-                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
-                        .addExecutionInterceptor(new ResultBodyCheck())
-                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                                .maxAttempts(MAX_ATTEMPT_COUNT)
-                                // The XML parser hides the IOException of a response that was cut off.
-                                .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)
-                                .circuitBreakerEnabled(false)
-                                .build()));
-        URI endpoint = settings.endpoint();
-        if (endpoint != null) {
-            // Many compatible servers refuse a batch deletion without Content-MD5, which the SDK has replaced by a CRC.
-            builder.endpointOverride(endpoint).forcePathStyle(true).addPlugin(LegacyMd5Plugin.create());
-        }
-        return builder.build();
     }
 
     @Override
@@ -152,31 +131,9 @@ public final class S3Storage implements FileStorage {
                 .map(ObjectName::parse)
                 .collect(Collectors.groupingBy(ObjectName::bucket))
                 .forEach((bucket, names) -> Lists.partition(names, MAX_KEYS_PER_DELETE)
-                        .forEach(group -> deleteObjects(bucket, group).ifPresent(refusals::add)));
+                        .forEach(group -> new S3BatchDeletion(client.get(), bucket, Lists.transform(group, ObjectName::key)).deleteObjects(deletionRetry).ifPresent(refusals::add)));
         if (!refusals.isEmpty()) {
             throw refusals.getFirst();
-        }
-    }
-
-    /** Returns the error of the first key that the server has refused. It throws if the whole request fails. */
-    private Optional<BobbinException> deleteObjects(String bucket, List<ObjectName> names) {
-        List<ObjectIdentifier> objects = names.stream()
-                .map(name -> ObjectIdentifier.builder().key(name.key()).build())
-                .toList();
-        try {
-            DeleteObjectsResponse response = client.get()
-                    .deleteObjects(request -> request.bucket(bucket)
-                            .delete(delete -> delete.objects(objects).quiet(true)));
-            return response.errors().stream()
-                    .findFirst()
-                    .map(error -> S3Exception.builder()
-                            .message(error.toString())
-                            .statusCode(
-                                    "AccessDenied".equals(error.code()) ? HttpStatusCode.FORBIDDEN : HttpStatusCode.OK)
-                            .build())
-                    .map(error -> FileStorage.createError("remove objects from", "s3://" + bucket, error));
-        } catch (SdkException e) {
-            throw FileStorage.createError("remove objects from", "s3://" + bucket, e);
         }
     }
 

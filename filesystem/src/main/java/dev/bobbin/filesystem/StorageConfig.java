@@ -18,7 +18,7 @@ public final class StorageConfig {
             null,
             "Root of a files catalog, or of the new tables of an Iceberg catalog: a directory that every node has, or s3://bucket/prefix.");
     public static final ConfigKey<String> S3_REGION =
-            ConfigKey.ofString("catalog.<name>.s3.region", "us-east-1", "Region of the catalog's buckets.");
+            ConfigKey.ofString("catalog.<name>.s3.region", null, "Region of the first request for a bucket; redirects are followed. On AWS the default is AWS_REGION or the profile's region, and otherwise us-east-1.");
     public static final ConfigKey<URI> S3_ENDPOINT = new ConfigKey<>(
             "catalog.<name>.s3.endpoint",
             null,
@@ -27,17 +27,21 @@ public final class StorageConfig {
     public static final ConfigKey<Duration> OUTAGE_TIMEOUT = ConfigKey.ofDuration(
             "catalog.<name>.outage-timeout",
             "30s",
-            "How long a request is repeated while an Iceberg catalog is unavailable or refuses it, or S3 reports expired credentials.");
+            "How long a request is repeated while an Iceberg catalog is unavailable or refuses it.");
+    public static final ConfigKey<Duration> S3_OUTAGE_TIMEOUT = ConfigKey.ofDuration(
+            "catalog.<name>.s3.outage-timeout",
+            "10m",
+            "How long a request is repeated while S3 is unavailable, throttles it or reports expired credentials.");
 
-    public static final List<ConfigKey<?>> KEYS = List.of(LOCATION, S3_REGION, S3_ENDPOINT, OUTAGE_TIMEOUT);
+    public static final List<ConfigKey<?>> KEYS = List.of(LOCATION, S3_REGION, S3_ENDPOINT, S3_OUTAGE_TIMEOUT, OUTAGE_TIMEOUT);
 
     private StorageConfig() {}
 
     public static FileStorage createStorage(CatalogConfig config) {
         return new RoutingStorage(new S3Storage(new S3Storage.Settings(
-                config.getValue(S3_REGION),
+                config.findValue(S3_REGION).orElse(null),
                 config.findValue(S3_ENDPOINT).orElse(null),
-                config.getValue(OUTAGE_TIMEOUT))));
+                config.getValue(S3_OUTAGE_TIMEOUT))));
     }
 
     public static String getRoot(CatalogConfig config) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpHandler;
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.sun.net.httpserver.HttpExchange;
@@ -236,6 +238,67 @@ class S3StorageTest {
         } finally {
             server.stop(0);
         }
+    }
+
+    @Test
+    void repeatsOnlyTheThrottledKeysOfADeletion() throws IOException {
+        List<String> bodies = new CopyOnWriteArrayList<>();
+        String throttled = "<DeleteResult><Error><Key>b</Key><Code>SlowDown</Code></Error></DeleteResult>";
+        HttpServer server = startServer(exchange -> {
+            bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            respond(exchange, 200, bodies.size() < 3 ? throttled : "<DeleteResult/>");
+        });
+        try {
+            connect(server, Duration.ofMinutes(1)).deleteFiles(List.of("s3://lake/a", "s3://lake/b"));
+            assertThat(bodies).hasSize(3);
+            assertThat(bodies.getLast()).contains("<Key>b</Key>").doesNotContain("<Key>a</Key>");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** The SDK gives up after 10 attempts. Status 0 stands for a connection that is closed without a response. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 503})
+    void aReadOutlastsTheRetriesOfTheSdk(int status) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer server = startServer(exchange -> {
+            if (requestCount.incrementAndGet() > 11) {
+                respond(exchange, 206, "xy");
+            } else if (status == 0) {
+                exchange.close();
+            } else {
+                respond(exchange, status, "<Error><Code>SlowDown</Code></Error>");
+            }
+        });
+        try (FileStream stream = new FileStream(connect(server, Duration.ofMinutes(5)).openFile(new FileEntry("s3://lake/key", 2, "")))) {
+            assertThat(stream).hasContent("xy");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void signsForTheRegionThatARedirectNames() throws IOException {
+        HttpServer server = startServer(exchange -> {
+            exchange.getResponseHeaders().set("x-amz-bucket-region", "eu-west-1");
+            if (exchange.getRequestHeaders().getFirst("Authorization").contains("/eu-west-1/")) {
+                respond(exchange, 206, "xy");
+            } else {
+                respond(exchange, 301, "<Error><Code>PermanentRedirect</Code></Error>");
+            }
+        });
+        try (FileStream stream = new FileStream(connect(server, Duration.ZERO).openFile(new FileEntry("s3://lake/key", 2, "")))) {
+            assertThat(stream).hasContent("xy");
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private static HttpServer startServer(HttpHandler handler) throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        server.start();
+        return server;
     }
 
     private static S3Storage connect(HttpServer server, Duration outageTimeout) {
