@@ -24,7 +24,8 @@ final class RemoteScan implements BatchSource {
     RemoteScan(List<Split> splits, Function<Split, BatchSource> opener, TaskContext task) {
         long limitBytes = Math.min(task.getMemoryLimitBytes() / TASK_MEMORY_DIVISOR, MAX_BUFFER_BYTES);
         memory = new OperatorContext(task).createMemoryHolder();
-        memory.setUsedBytes(Math.min(limitBytes, splits.stream().mapToLong(Split::readSizeBytes).sum()));
+        memory.setUsedBytes(Math.min(
+                limitBytes, splits.stream().mapToLong(Split::readSizeBytes).sum()));
         source = new ReadAheadSource(splits, opener, task.getEnvironment()::awaitStorage, limitBytes);
     }
 

@@ -2,6 +2,7 @@ package dev.bobbin.filesystem;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -11,7 +12,6 @@ import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.util.concurrent.RateLimiter;
 import software.amazon.awssdk.core.exception.ApiCallAttemptTimeoutException;
 import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.DelegatingS3Client;
@@ -31,8 +31,8 @@ import software.amazon.awssdk.services.s3.model.S3Request;
 final class OutageRetryingClient extends DelegatingS3Client {
     private static final Logger LOG = LoggerFactory.getLogger(OutageRetryingClient.class);
     private static final Duration MAX_SHORT_TIMEOUT = Duration.ofSeconds(30);
-    private static final Set<String> TRANSIENT_CODES = Set.of(
-            "ExpiredToken", "ExpiredTokenException", "InvalidToken", "TokenRefreshRequired", "RequestTimeout");
+    private static final Set<String> TRANSIENT_CODES =
+            Set.of("ExpiredToken", "ExpiredTokenException", "InvalidToken", "TokenRefreshRequired", "RequestTimeout");
     private static final Set<Integer> TRANSIENT_STATUSES = Set.of(408, 429, 500, 502, 503, 504);
 
     private final OutageRetry retry;
@@ -52,7 +52,8 @@ final class OutageRetryingClient extends DelegatingS3Client {
 
     @Override
     protected <T extends S3Request, R> R invokeOperation(T request, Function<T, R> operation) {
-        R response = selectRetry(request).call(failure -> shouldRetry(request, failure), () -> operation.apply(request));
+        R response =
+                selectRetry(request).call(failure -> shouldRetry(request, failure), () -> operation.apply(request));
         hasSucceeded = true;
         return response;
     }
@@ -83,10 +84,15 @@ final class OutageRetryingClient extends DelegatingS3Client {
             return TRANSIENT_STATUSES.contains(response.statusCode())
                     || (request instanceof HeadObjectRequest
                             ? response.statusCode() == HttpStatusCode.BAD_REQUEST
-                            : TRANSIENT_CODES.contains(String.valueOf(response.awsErrorDetails().errorCode())));
+                            : TRANSIENT_CODES.contains(
+                                    String.valueOf(response.awsErrorDetails().errorCode())));
         }
         List<Throwable> causes = Throwables.getCausalChain(failure);
-        return causes.stream().anyMatch(cause -> cause instanceof IOException || cause instanceof ApiCallAttemptTimeoutException)
-                && causes.stream().noneMatch(cause -> cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException);
+        return causes.stream()
+                        .anyMatch(cause ->
+                                cause instanceof IOException || cause instanceof ApiCallAttemptTimeoutException)
+                && causes.stream()
+                        .noneMatch(cause ->
+                                cause instanceof CertificateException || cause instanceof SSLPeerUnverifiedException);
     }
 }

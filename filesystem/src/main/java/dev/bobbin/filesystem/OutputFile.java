@@ -10,6 +10,11 @@ public interface OutputFile extends AutoCloseable {
     /** Completes the file. When this returns, the file and its name survive a power loss. */
     void finish();
 
+    /** Returns whether {@link #finish} waits for a network, so that a task should give up its CPU meanwhile. */
+    default boolean isRemote() {
+        return false;
+    }
+
     /** Discards the file unless it was finished. */
     @Override
     void close();

@@ -29,7 +29,9 @@ record PlannedRead(Range range, boolean isDeferred, long sequenceOffset, double 
                 .sorted(Comparator.comparingLong(PlannedRead::sequenceOffset))
                 .toList();
         long maxPartBytes = Math.clamp(
-                memoryLimitBytes / MIN_BUFFERED_PARTS_PER_RANGE / Math.max(1, sorted.size()), MIN_PART_BYTES, MAX_READ_BYTES);
+                memoryLimitBytes / MIN_BUFFERED_PARTS_PER_RANGE / Math.max(1, sorted.size()),
+                MIN_PART_BYTES,
+                MAX_READ_BYTES);
         List<PlannedRead> reads = new ArrayList<>();
         for (PlannedRead whole : mergeNeighbors(sorted, maxPartBytes)) {
             Range range = whole.range();

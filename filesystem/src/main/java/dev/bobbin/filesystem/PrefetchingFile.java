@@ -38,13 +38,16 @@ final class PrefetchingFile implements InputFile {
     @Override
     public void prefetch(List<Range> ranges, List<Range> deferredRanges) {
         List<Block> announced = PlannedRead.planReads(ranges, deferredRanges, fetches.getLimitBytes()).stream()
-                .map(read -> new Block(read, fetches.createFetch(read.range().length(), () -> fetcher.apply(read.range()))))
+                .map(read ->
+                        new Block(read, fetches.createFetch(read.range().length(), () -> fetcher.apply(read.range()))))
                 .toList();
         releaseBlocks(blocks.values());
         blocks.clear();
         announced.forEach(block -> blocks.put(block.read().range().offset(), block));
         for (boolean isDeferred : List.of(false, true)) {
-            List<Block> group = announced.stream().filter(block -> block.read().isDeferred() == isDeferred).toList();
+            List<Block> group = announced.stream()
+                    .filter(block -> block.read().isDeferred() == isDeferred)
+                    .toList();
             unreadBlocks.put(isDeferred, group);
             fetches.enqueueFetches(group.stream().map(Block::fetch).toList(), isDeferred);
         }
@@ -56,7 +59,8 @@ final class PrefetchingFile implements InputFile {
             long start = position + done;
             Map.Entry<Long, Block> floor = blocks.floorEntry(start);
             if (floor == null || floor.getValue().read().range().getEnd() <= start) {
-                System.arraycopy(fetchUnannounced(new Range(start, length - done)), 0, buffer, offset + done, length - done);
+                System.arraycopy(
+                        fetchUnannounced(new Range(start, length - done)), 0, buffer, offset + done, length - done);
                 return;
             }
             Range range = floor.getValue().read().range();

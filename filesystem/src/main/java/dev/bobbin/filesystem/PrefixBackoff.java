@@ -51,9 +51,13 @@ final class PrefixBackoff implements ExecutionInterceptor {
 
     void recordResponse(SdkHttpRequest request, int status) {
         if (status == HttpStatusCode.SERVICE_UNAVAILABLE || status == HttpStatusCode.THROTTLING) {
-            delaysMillis.merge(getPrefix(request), MIN_DELAY_MILLIS * GROWTH_FACTOR, (delay, _) -> Math.min(MAX_DELAY_MILLIS, delay * GROWTH_FACTOR));
+            delaysMillis.merge(
+                    getPrefix(request),
+                    MIN_DELAY_MILLIS * GROWTH_FACTOR,
+                    (delay, _) -> Math.min(MAX_DELAY_MILLIS, delay * GROWTH_FACTOR));
         } else {
-            delaysMillis.computeIfPresent(getPrefix(request), (_, delay) -> delay < MIN_DELAY_MILLIS ? null : delay * DECAY_FACTOR);
+            delaysMillis.computeIfPresent(
+                    getPrefix(request), (_, delay) -> delay < MIN_DELAY_MILLIS ? null : delay * DECAY_FACTOR);
         }
     }
 

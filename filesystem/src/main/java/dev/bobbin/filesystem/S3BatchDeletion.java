@@ -40,7 +40,8 @@ final class S3BatchDeletion {
             return retry.call(TransientKeyException.class::isInstance, this::sendRequest)
                     .map(error -> S3Exception.builder()
                             .message(error.toString())
-                            .statusCode("AccessDenied".equals(error.code()) ? HttpStatusCode.FORBIDDEN : HttpStatusCode.OK)
+                            .statusCode(
+                                    "AccessDenied".equals(error.code()) ? HttpStatusCode.FORBIDDEN : HttpStatusCode.OK)
                             .build())
                     .map(this::createError);
         } catch (SdkException | TransientKeyException e) {
@@ -49,12 +50,17 @@ final class S3BatchDeletion {
     }
 
     private Optional<S3Error> sendRequest() {
-        List<ObjectIdentifier> objects = remainingKeys.stream().map(key -> ObjectIdentifier.builder().key(key).build()).toList();
+        List<ObjectIdentifier> objects = remainingKeys.stream()
+                .map(key -> ObjectIdentifier.builder().key(key).build())
+                .toList();
         Set<String> sentKeys = new HashSet<>(remainingKeys);
         List<S3Error> transientErrors = new ArrayList<>();
-        for (S3Error error : client.deleteObjects(request -> request.bucket(bucket).delete(delete -> delete.objects(objects).quiet(true))).errors()) {
+        for (S3Error error : client.deleteObjects(request -> request.bucket(bucket)
+                        .delete(delete -> delete.objects(objects).quiet(true)))
+                .errors()) {
             // A key that was not requested is never sent, whatever the response names.
-            boolean isTransient = TRANSIENT_CODES.contains(String.valueOf(error.code())) && sentKeys.contains(error.key());
+            boolean isTransient =
+                    TRANSIENT_CODES.contains(String.valueOf(error.code())) && sentKeys.contains(error.key());
             (isTransient ? transientErrors : refusals).add(error);
         }
         remainingKeys.clear();

@@ -20,7 +20,8 @@ final class S3Clients {
     private static final int MAX_ATTEMPT_COUNT = 10;
     private static final int MAX_CONNECTION_COUNT = 1024;
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
-    private static final BackoffStrategy BACKOFF = BackoffStrategy.exponentialDelay(Duration.ofMillis(20), Duration.ofSeconds(2));
+    private static final BackoffStrategy BACKOFF =
+            BackoffStrategy.exponentialDelay(Duration.ofMillis(20), Duration.ofSeconds(2));
 
     /** All catalogs of a node share it. */
     private static final PrefixBackoff PREFIX_BACKOFF = new PrefixBackoff();
@@ -33,7 +34,9 @@ final class S3Clients {
                 .crossRegionAccessEnabled(true)
                 // Many compatible servers reject trailing checksums. Every page that Bobbin writes has its own CRC.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .httpClientBuilder(Apache5HttpClient.builder().maxConnections(MAX_CONNECTION_COUNT).connectionAcquisitionTimeout(ATTEMPT_TIMEOUT))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(MAX_CONNECTION_COUNT)
+                        .connectionAcquisitionTimeout(ATTEMPT_TIMEOUT))
                 .overrideConfiguration(overrides -> overrides
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
                         .addExecutionInterceptor(new ResultBodyCheck())
@@ -62,6 +65,8 @@ final class S3Clients {
         if (settings.endpoint() != null) {
             return Region.US_EAST_1;
         }
-        return new AwsRegionProviderChain(new SystemSettingsRegionProvider(), new AwsProfileRegionProvider(), () -> Region.US_EAST_1).getRegion();
+        return new AwsRegionProviderChain(
+                        new SystemSettingsRegionProvider(), new AwsProfileRegionProvider(), () -> Region.US_EAST_1)
+                .getRegion();
     }
 }

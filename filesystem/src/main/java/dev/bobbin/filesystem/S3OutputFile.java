@@ -6,27 +6,38 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
-/** A new object. A small one is a single request; a large one is uploaded in parts while the writer continues. */
+/** A new object. A small one is a single request; a large one is uploaded in concurrent parts while the writer continues. */
 final class S3OutputFile implements OutputFile {
     static final int PART_BYTES = 5 << 20;
 
     private static final String CONTENT_TYPE = "application/octet-stream";
 
+    private static final int MAX_RUNNING_PART_COUNT = 16;
+
+    /** One running part of each file is its writer's memory. Further ones share a sixteenth of the node's heap. */
+    private static final Semaphore SHARED_PARTS =
+            new Semaphore((int) (Runtime.getRuntime().maxMemory() / 16 / PART_BYTES));
+
     private final S3Client client;
     private final String location;
     private final S3Storage.ObjectName name;
-    private final List<CompletedPart> uploadedParts = new ArrayList<>();
+    private final List<CompletableFuture<CompletedPart>> parts = new ArrayList<>();
+    private long sizeBytes;
     private byte[] buffer = new byte[0];
     private int bufferedBytes;
     private @Nullable String uploadId;
-    private @Nullable CompletableFuture<CompletedPart> pendingPart;
+
+    /** The last part that was started without a permit of {@link #SHARED_PARTS}. */
+    private @Nullable CompletableFuture<CompletedPart> ownPart;
 
     S3OutputFile(S3Client client, String location) {
         this.client = client;
@@ -36,6 +47,7 @@ final class S3OutputFile implements OutputFile {
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
+        sizeBytes += length;
         for (int done = 0; done < length; ) {
             if (bufferedBytes == PART_BYTES) {
                 runRequests(this::startPartUpload);
@@ -53,8 +65,8 @@ final class S3OutputFile implements OutputFile {
 
     @Override
     public long getRetainedBytes() {
-        // The pending part counts as long as it may be in flight, so that the result does not depend on timing.
-        return buffer.length + (pendingPart == null ? 0L : PART_BYTES);
+        // One part counts as long as it may be in flight, so that the result does not depend on timing.
+        return buffer.length + (parts.isEmpty() ? 0L : PART_BYTES);
     }
 
     @Override
@@ -65,13 +77,30 @@ final class S3OutputFile implements OutputFile {
                 return;
             }
             startPartUpload();
-            awaitPendingPart();
+            completeUpload(parts.stream().map(BackgroundIo::awaitCancellably).toList());
+            uploadId = null;
+        });
+    }
+
+    @Override
+    public boolean isRemote() {
+        return true;
+    }
+
+    private void completeUpload(List<CompletedPart> uploadedParts) {
+        try {
             client.completeMultipartUpload(request -> request.bucket(name.bucket())
                     .key(name.key())
                     .uploadId(uploadId)
                     .multipartUpload(upload -> upload.parts(uploadedParts)));
-            uploadId = null;
-        });
+        } catch (NoSuchUploadException e) {
+            // An earlier attempt, whose response was lost, may have completed it. No other writer creates this key.
+            if (client.headObject(request -> request.bucket(name.bucket()).key(name.key()))
+                            .contentLength()
+                    != sizeBytes) {
+                throw e;
+            }
+        }
     }
 
     private void startPartUpload() {
@@ -80,11 +109,16 @@ final class S3OutputFile implements OutputFile {
                             request -> request.bucket(name.bucket()).key(name.key()))
                     .uploadId();
         }
-        awaitPendingPart();
+        if (parts.size() >= MAX_RUNNING_PART_COUNT) {
+            var _ = BackgroundIo.awaitCancellably(parts.get(parts.size() - MAX_RUNNING_PART_COUNT));
+        }
+        CompletableFuture<CompletedPart> part = new CompletableFuture<>();
+        reserveMemory(part);
+        parts.add(part);
         String id = uploadId;
-        int partNumber = uploadedParts.size() + 1;
+        int partNumber = parts.size();
         RequestBody body = takeBuffer();
-        pendingPart = BackgroundIo.supply(() -> {
+        BackgroundIo.completeInterruptibly(part, () -> {
             UploadPartResponse response = client.uploadPart(
                     request -> request.bucket(name.bucket())
                             .key(name.key())
@@ -98,11 +132,15 @@ final class S3OutputFile implements OutputFile {
         });
     }
 
-    private void awaitPendingPart() {
-        if (pendingPart != null) {
-            uploadedParts.add(BackgroundIo.await(pendingPart));
-            pendingPart = null;
+    private void reserveMemory(CompletableFuture<CompletedPart> part) {
+        if (ownPart != null) {
+            if (!ownPart.isDone() && SHARED_PARTS.tryAcquire()) {
+                var _ = part.whenComplete((_, _) -> SHARED_PARTS.release());
+                return;
+            }
+            var _ = BackgroundIo.awaitCancellably(ownPart);
         }
+        ownPart = part;
     }
 
     private RequestBody takeBuffer() {
@@ -115,6 +153,7 @@ final class S3OutputFile implements OutputFile {
 
     @Override
     public void close() {
+        parts.forEach(part -> part.cancel(true));
         if (uploadId != null) {
             runRequests(() -> client.abortMultipartUpload(
                     request -> request.bucket(name.bucket()).key(name.key()).uploadId(uploadId)));

@@ -24,27 +24,17 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.HttpStatusCode;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** S3-compatible storage, with the credentials of the AWS SDK's default chain. */
@@ -62,7 +52,8 @@ public final class S3Storage implements FileStorage {
      * @param region null for the default
      * @param endpoint null for AWS; another endpoint is addressed with the bucket in the path
      */
-    public record Settings(@Nullable String region, @Nullable URI endpoint, Duration outageTimeout) {}
+    public record Settings(
+            @Nullable String region, @Nullable URI endpoint, Duration outageTimeout) {}
 
     record ObjectName(String bucket, String key) {
         static ObjectName parse(String location) {
@@ -77,8 +68,7 @@ public final class S3Storage implements FileStorage {
     private final HedgedReads hedgedReads = new HedgedReads();
 
     public S3Storage(Settings settings) {
-        client = Suppliers.memoize(
-                () -> S3Clients.createClient(settings));
+        client = Suppliers.memoize(() -> S3Clients.createClient(settings));
         deletionRetry = OutageRetryingClient.createShortRetry(settings.outageTimeout());
     }
 
@@ -131,7 +121,10 @@ public final class S3Storage implements FileStorage {
                 .map(ObjectName::parse)
                 .collect(Collectors.groupingBy(ObjectName::bucket))
                 .forEach((bucket, names) -> Lists.partition(names, MAX_KEYS_PER_DELETE)
-                        .forEach(group -> new S3BatchDeletion(client.get(), bucket, Lists.transform(group, ObjectName::key)).deleteObjects(deletionRetry).ifPresent(refusals::add)));
+                        .forEach(group -> new S3BatchDeletion(
+                                        client.get(), bucket, Lists.transform(group, ObjectName::key))
+                                .deleteObjects(deletionRetry)
+                                .ifPresent(refusals::add)));
         if (!refusals.isEmpty()) {
             throw refusals.getFirst();
         }

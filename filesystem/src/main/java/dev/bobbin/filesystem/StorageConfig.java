@@ -17,8 +17,10 @@ public final class StorageConfig {
             "catalog.<name>.location",
             null,
             "Root of a files catalog, or of the new tables of an Iceberg catalog: a directory that every node has, or s3://bucket/prefix.");
-    public static final ConfigKey<String> S3_REGION =
-            ConfigKey.ofString("catalog.<name>.s3.region", null, "Region of the first request for a bucket; redirects are followed. On AWS the default is AWS_REGION or the profile's region, and otherwise us-east-1.");
+    public static final ConfigKey<String> S3_REGION = ConfigKey.ofString(
+            "catalog.<name>.s3.region",
+            null,
+            "Region of the first request for a bucket; redirects are followed. On AWS the default is AWS_REGION or the profile's region, and otherwise us-east-1.");
     public static final ConfigKey<URI> S3_ENDPOINT = new ConfigKey<>(
             "catalog.<name>.s3.endpoint",
             null,
@@ -33,7 +35,8 @@ public final class StorageConfig {
             "10m",
             "How long a request is repeated while S3 is unavailable, throttles it or reports expired credentials.");
 
-    public static final List<ConfigKey<?>> KEYS = List.of(LOCATION, S3_REGION, S3_ENDPOINT, S3_OUTAGE_TIMEOUT, OUTAGE_TIMEOUT);
+    public static final List<ConfigKey<?>> KEYS =
+            List.of(LOCATION, S3_REGION, S3_ENDPOINT, S3_OUTAGE_TIMEOUT, OUTAGE_TIMEOUT);
 
     private StorageConfig() {}
 

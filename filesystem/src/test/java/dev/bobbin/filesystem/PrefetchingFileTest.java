@@ -56,10 +56,12 @@ class PrefetchingFileTest {
     @Test
     void closingCancelsTheRunningRequestsAndStartsNoOthers() {
         List<CompletableFuture<byte[]>> responses = new ArrayList<>();
-        try (InputFile file = new PrefetchQueue(8 * MIB).addSplit().callAsCurrent(() -> new PrefetchingFile(ENTRY, _ -> {
-            responses.add(new CompletableFuture<>());
-            return responses.getLast();
-        }))) {
+        try (InputFile file = new PrefetchQueue(8 * MIB)
+                .addSplit()
+                .callAsCurrent(() -> new PrefetchingFile(ENTRY, _ -> {
+                    responses.add(new CompletableFuture<>());
+                    return responses.getLast();
+                }))) {
             file.prefetch(List.of(new Range(0, 32 * MIB)));
         }
         assertThat(responses).hasSize(4).allMatch(CompletableFuture::isCancelled);
@@ -72,7 +74,9 @@ class PrefetchingFileTest {
             requests.clear();
             List<Range> unread = new ArrayList<>();
             for (long offset = 0; unread.size() < 7; offset = unread.getLast().getEnd()) {
-                unread.add(new Range(offset + random.nextInt(1 << random.nextInt(20)), 1 + random.nextInt(1 << random.nextInt(12, 23))));
+                unread.add(new Range(
+                        offset + random.nextInt(1 << random.nextInt(20)),
+                        1 + random.nextInt(1 << random.nextInt(12, 23))));
             }
             try (InputFile file = openFile(new PrefetchQueue(1L << random.nextInt(16, 26)).addSplit())) {
                 int requiredCount = random.nextInt(unread.size());
@@ -83,7 +87,8 @@ class PrefetchingFileTest {
                     int length = (int) Math.min(range.length(), random.nextInt(1, 400_000));
                     byte[] actual = new byte[length];
                     file.read(start, actual, 0, length);
-                    assertThat(Arrays.mismatch(actual, 0, length, CONTENT, start, start + length)).isEqualTo(-1);
+                    assertThat(Arrays.mismatch(actual, 0, length, CONTENT, start, start + length))
+                            .isEqualTo(-1);
                     if (length < range.length()) {
                         unread.add(new Range(range.offset() + length, range.length() - length));
                     }
@@ -91,7 +96,8 @@ class PrefetchingFileTest {
             }
             requests.sort(Comparator.comparingLong(Range::offset));
             for (int index = 1; index < requests.size(); index++) {
-                assertThat(requests.get(index).offset()).isGreaterThanOrEqualTo(requests.get(index - 1).getEnd());
+                assertThat(requests.get(index).offset())
+                        .isGreaterThanOrEqualTo(requests.get(index - 1).getEnd());
             }
         }
     }
@@ -99,7 +105,8 @@ class PrefetchingFileTest {
     private InputFile openFile(PrefetchQueue.SplitFetches split) {
         return split.callAsCurrent(() -> new PrefetchingFile(ENTRY, range -> {
             requests.add(range);
-            return CompletableFuture.completedFuture(Arrays.copyOfRange(CONTENT, (int) range.offset(), (int) range.getEnd()));
+            return CompletableFuture.completedFuture(
+                    Arrays.copyOfRange(CONTENT, (int) range.offset(), (int) range.getEnd()));
         }));
     }
 

@@ -35,6 +35,9 @@ class PrefixBackoffTest {
     }
 
     private static SdkHttpRequest createRequest(String key) {
-        return SdkHttpRequest.builder().method(SdkHttpMethod.GET).uri(URI.create("http://127.0.0.1/bucket/" + key)).build();
+        return SdkHttpRequest.builder()
+                .method(SdkHttpMethod.GET)
+                .uri(URI.create("http://127.0.0.1/bucket/" + key))
+                .build();
     }
 }

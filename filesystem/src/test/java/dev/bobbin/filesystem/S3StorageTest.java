@@ -4,11 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpHandler;
-import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.bobbin.core.error.BobbinException;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -271,7 +271,8 @@ class S3StorageTest {
                 respond(exchange, status, "<Error><Code>SlowDown</Code></Error>");
             }
         });
-        try (FileStream stream = new FileStream(connect(server, Duration.ofMinutes(5)).openFile(new FileEntry("s3://lake/key", 2, "")))) {
+        try (FileStream stream = new FileStream(
+                connect(server, Duration.ofMinutes(5)).openFile(new FileEntry("s3://lake/key", 2, "")))) {
             assertThat(stream).hasContent("xy");
         } finally {
             server.stop(0);
@@ -288,7 +289,8 @@ class S3StorageTest {
                 respond(exchange, 301, "<Error><Code>PermanentRedirect</Code></Error>");
             }
         });
-        try (FileStream stream = new FileStream(connect(server, Duration.ZERO).openFile(new FileEntry("s3://lake/key", 2, "")))) {
+        try (FileStream stream =
+                new FileStream(connect(server, Duration.ZERO).openFile(new FileEntry("s3://lake/key", 2, "")))) {
             assertThat(stream).hasContent("xy");
         } finally {
             server.stop(0);
@@ -296,7 +298,8 @@ class S3StorageTest {
     }
 
     private static HttpServer startServer(HttpHandler handler) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
         server.start();
         return server;
     }

@@ -32,7 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RemoteParquetTest {
     private static final int ROW_COUNT = 81_920;
     private static final String ROWS =
-            "SELECT (i * 7919 %% %d) AS key, i, repeat(md5(i::varchar), 40) AS text FROM range(%<d) t(i)".formatted(ROW_COUNT);
+            "SELECT (i * 7919 %% %d) AS key, i, repeat(md5(i::varchar), 40) AS text FROM range(%<d) t(i)"
+                    .formatted(ROW_COUNT);
 
     @TempDir
     Path root;
@@ -56,8 +57,11 @@ class RemoteParquetTest {
                 .map(row -> row.get(1))
                 .containsExactly(Value.of(50_000));
         assertThat(footer.rowGroups()).hasSize(8);
-        long keyBytes = footer.rowGroups().stream().mapToLong(group -> group.chunks().getFirst().sizeBytes()).sum();
-        assertThat(getFetchedBytes()).isBetween(keyBytes, keyBytes + footer.rowGroups().get(4).getSizeBytes());
+        long keyBytes = footer.rowGroups().stream()
+                .mapToLong(group -> group.chunks().getFirst().sizeBytes())
+                .sum();
+        assertThat(getFetchedBytes())
+                .isBetween(keyBytes, keyBytes + footer.rowGroups().get(4).getSizeBytes());
     }
 
     private void writeFile(String query, String options) throws IOException {
@@ -76,20 +80,29 @@ class RemoteParquetTest {
             });
             List<Column> columns = footer.getColumns(file, new BitSet());
             List<ColumnBinding> bindings = IntStream.range(0, columns.size())
-                    .<ColumnBinding>mapToObj(index -> new ColumnBinding.Stored(columns.get(index), footer.schema().fields().get(index)))
+                    .<ColumnBinding>mapToObj(index -> new ColumnBinding.Stored(
+                            columns.get(index), footer.schema().fields().get(index)))
                     .toList();
             Expression predicate = new Expression.Call(
                     Operators.EQUAL,
-                    List.of(new Expression.ColumnReference(column, columns.get(column).type()), new Expression.Literal(columns.get(column).type(), key)),
+                    List.of(
+                            new Expression.ColumnReference(
+                                    column, columns.get(column).type()),
+                            new Expression.Literal(columns.get(column).type(), key)),
                     Expression.TRUE.type());
             ScanRequest request = new ScanRequest(
-                    columns, ScanRequest.ofColumns(columns).outputColumns(), List.of(Scans.createFilter(column, key::equals)), predicate, _ -> {});
+                    columns,
+                    ScanRequest.ofColumns(columns).outputColumns(),
+                    List.of(Scans.createFilter(column, key::equals)),
+                    predicate,
+                    _ -> {});
             List<Split> splits = IntStream.range(0, footer.rowGroups().size())
                     .mapToObj(index -> new Split(1, 1, new byte[] {(byte) index}))
                     .toList();
             return Scans.readRows(new ReadAheadSource(
                     splits,
-                    split -> RowGroupSource.openScan(storage, file, footer.rowGroups().get(split.payload()[0]), bindings, request),
+                    split -> RowGroupSource.openScan(
+                            storage, file, footer.rowGroups().get(split.payload()[0]), bindings, request),
                     BackgroundIo::await,
                     16 << 20));
         }

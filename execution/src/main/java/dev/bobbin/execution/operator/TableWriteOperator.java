@@ -8,6 +8,7 @@ import dev.bobbin.core.vector.Vector;
 import dev.bobbin.execution.task.OperatorContext;
 import dev.bobbin.execution.task.TaskContext;
 import dev.bobbin.plan.node.TableWrite;
+import dev.bobbin.spi.io.BackgroundIo;
 import dev.bobbin.spi.write.TableWriter;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,12 +33,14 @@ public final class TableWriteOperator {
                 .openWriter(node.change(), memoryLimitBytes);
         task.getEnvironment().addFailureAction(writer::abort);
         int[] columns = IntStream.range(0, node.columnCount()).toArray();
+        BackgroundIo.Waiter waiter = task.getEnvironment()::awaitStorage;
         Sources.drain(input, batch -> {
-            writer.append(batch.selectColumns(columns));
+            BackgroundIo.runWithWaiter(waiter, () -> writer.append(batch.selectColumns(columns)));
             context.yieldIfNeeded();
         });
-        List<Value.BytesValue> files =
-                writer.finish().stream().map(Value.BytesValue::new).toList();
+        List<Value.BytesValue> files = BackgroundIo.callWithWaiter(waiter, writer::finish).stream()
+                .map(Value.BytesValue::new)
+                .toList();
         memory.finish();
         return new Batch(files.size(), Vector.of(SimpleType.VARBINARY, files));
     }

@@ -1,7 +1,5 @@
 package dev.bobbin.formats.parquet;
 
-import dev.bobbin.spi.io.PrefetchQueue;
-import dev.bobbin.spi.scan.Predicates;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
@@ -15,9 +13,11 @@ import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.formats.parquet.page.ParquetErrors;
 import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.io.PrefetchQueue;
 import dev.bobbin.spi.scan.ColumnSource;
 import dev.bobbin.spi.scan.EmptySource;
 import dev.bobbin.spi.scan.FilteringScan;
+import dev.bobbin.spi.scan.Predicates;
 import dev.bobbin.spi.scan.RangePruner;
 import java.util.BitSet;
 import java.util.List;
@@ -58,8 +58,9 @@ public final class RowGroupSource implements ColumnSource {
             InputFile file,
             ParquetFooter.RowGroup rowGroup,
             List<ColumnBinding> bindings,
-            IntPredicate isReadAfterFilters, boolean isKeyLookup) {
-this.isKeyLookup = isKeyLookup;
+            IntPredicate isReadAfterFilters,
+            boolean isKeyLookup) {
+        this.isKeyLookup = isKeyLookup;
         this.isReadAfterFilters = isReadAfterFilters;
         this.file = file;
         this.rowGroup = rowGroup;
@@ -113,9 +114,11 @@ this.isKeyLookup = isKeyLookup;
         IntPredicate isReadAfterFilters = column -> !request.filters().isEmpty() && !filterColumns.get(column);
         boolean isKeyLookup = filterColumns.stream()
                 .anyMatch(column -> hasManyDistinctValues(rowGroup, bindings.get(column))
-                        && Predicates.findAllowedValues(request.pruningPredicate(), column).isPresent());
+                        && Predicates.findAllowedValues(request.pruningPredicate(), column)
+                                .isPresent());
         return new FilteringScan(
-                new RowGroupSource(storage.openFile(file), rowGroup, bindings, isReadAfterFilters, isKeyLookup), request);
+                new RowGroupSource(storage.openFile(file), rowGroup, bindings, isReadAfterFilters, isKeyLookup),
+                request);
     }
 
     /** Few writers store distinct counts, but a column with few distinct values takes less than one byte a row. */
@@ -143,7 +146,7 @@ this.isKeyLookup = isKeyLookup;
     /** The size of nested rows is known only after the preceding ones are decoded, which waits until a row passes the filters. */
     @Override
     public int selectRange(int firstRow, int maxRowCount) {
-hasMatch = true;
+        hasMatch = true;
         batchStart = fullBatchStart + firstRow;
         batchSize = maxRowCount;
         for (int column : variableWidthColumns) {

@@ -2,7 +2,6 @@ package dev.bobbin.spi.io;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.FutureTask;
 import com.google.common.base.Throwables;
 import dev.bobbin.core.thread.NormalPriorityExecutor;
 import java.util.concurrent.CancellationException;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class BackgroundIo {
     private static final Executor THREADS = new NormalPriorityExecutor(Executors.newVirtualThreadPerTaskExecutor());
 
-    private static final Executor PLATFORM_THREADS = new NormalPriorityExecutor(
-            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("file-io-", 0).factory()));
+    private static final Executor PLATFORM_THREADS = new NormalPriorityExecutor(Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("file-io-", 0).factory()));
 
     private static final ScopedValue<Waiter> WAITER = ScopedValue.newInstance();
 
@@ -33,6 +33,10 @@ public final class BackgroundIo {
     /** Runs {@code work} on the current thread, with {@code waiter} as its {@link #awaitCancellably}. */
     public static <T extends @Nullable Object> T callWithWaiter(Waiter waiter, Supplier<T> work) {
         return ScopedValue.where(WAITER, waiter).call(work::get);
+    }
+
+    public static void runWithWaiter(Waiter waiter, Runnable work) {
+        ScopedValue.where(WAITER, waiter).run(work);
     }
 
     /** Like {@link #await}, but throws {@link CancellationException} once the thread is interrupted or its task is cancelled. */

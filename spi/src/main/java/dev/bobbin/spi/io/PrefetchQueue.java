@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PrefetchQueue {
     /** The limit for a file that is read outside a task's scan. */
-    private static final long DEFAULT_LIMIT_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 192, 1 << 20, 8 << 20);
+    private static final long DEFAULT_LIMIT_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 192, 1 << 20, 8 << 20);
 
     private static final int MAX_RUNNING_COUNT = 48;
     private static final ScopedValue<SplitFetches> CURRENT_SPLIT = ScopedValue.newInstance();
@@ -56,7 +57,9 @@ public final class PrefetchQueue {
         isDispatching = true;
         try {
             for (SplitFetches split : splits) {
-                if (!startAll(split.pending) || (split.expectsMatch(false) && !startAll(split.deferred)) || !split.isOpened) {
+                if (!startAll(split.pending)
+                        || (split.expectsMatch(false) && !startAll(split.deferred))
+                        || !split.isOpened) {
                     return;
                 }
             }

@@ -44,7 +44,10 @@ public final class ReadAheadSource implements BatchSource {
      * @param limitBytes bounds the bytes that are fetched ahead of the reader
      */
     public ReadAheadSource(
-            List<Split> splits, Function<Split, BatchSource> opener, BackgroundIo.@Nullable Waiter waiter, long limitBytes) {
+            List<Split> splits,
+            Function<Split, BatchSource> opener,
+            BackgroundIo.@Nullable Waiter waiter,
+            long limitBytes) {
         this.splits = splits;
         this.opener = opener;
         this.waiter = waiter;
@@ -113,7 +116,8 @@ public final class ReadAheadSource implements BatchSource {
             fetches.markOpened();
             return source;
         };
-        return new EarlySplit(fetches, waiter == null ? BackgroundIo.supplyOnPlatformThread(open) : BackgroundIo.supply(open));
+        return new EarlySplit(
+                fetches, waiter == null ? BackgroundIo.supplyOnPlatformThread(open) : BackgroundIo.supply(open));
     }
 
     private void closeCurrent() {

@@ -66,7 +66,8 @@ class ReadAheadSourceTest {
     /** A virtual thread that hangs in a mount keeps its carrier thread, of which there is one for each core. */
     @Test
     void opensLocalSplitsOnPlatformThreads() {
-        try (BatchSource source = new ReadAheadSource(SPLITS, _ -> createSource(Thread.currentThread().isVirtual() ? 2 : 1, () -> {}))) {
+        try (BatchSource source = new ReadAheadSource(
+                SPLITS, _ -> createSource(Thread.currentThread().isVirtual() ? 2 : 1, () -> {}))) {
             SPLITS.forEach(_ -> assertThat(source.next().rowCount()).isEqualTo(1));
         }
     }

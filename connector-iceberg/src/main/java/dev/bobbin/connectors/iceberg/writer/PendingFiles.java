@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 final class PendingFiles {
     private static final int MAX_FILE_COUNT = 16;
 
-    private record PendingFile(CompletableFuture<Void> completion, long retainedBytes) {}
+    private record PendingFile(CompletableFuture<Void> completion, long retainedBytes, boolean isRemote) {}
 
     private final long memoryLimitBytes;
     private final Deque<PendingFile> files = new ArrayDeque<>();
@@ -30,7 +30,8 @@ final class PendingFiles {
                         file.finish();
                     }
                 }),
-                sizeBytes));
+                sizeBytes,
+                file.isRemote()));
         while (files.size() > MAX_FILE_COUNT || retainedBytes > memoryLimitBytes) {
             awaitOldest();
         }
@@ -50,8 +51,14 @@ final class PendingFiles {
     }
 
     private void awaitOldest() {
-        PendingFile oldest = files.remove();
+        PendingFile oldest = files.element();
+        if (oldest.isRemote()) {
+            BackgroundIo.awaitCancellably(oldest.completion());
+        } else {
+            BackgroundIo.await(oldest.completion());
+        }
+        // After a cancellation the file is still listed, so that abandonAll waits for it.
+        files.remove();
         retainedBytes -= oldest.retainedBytes();
-        BackgroundIo.await(oldest.completion());
     }
 }
