@@ -33,3 +33,9 @@ counts for nothing, and a repeated value or a row number needs a second match.
 
 Six test files whose row has a label and, by chance, a sum were read and now need `"totalsRow": false`. Pivot tables with years need
 `"header": true`. A column in which every value is like `1.234`, in a file without any sign of decimal commas, is still read as fractions.
+
+## Files of only quoted text
+
+A file that quotes every cell read `""` as NULL. pyarrow writes the same bytes for a table of only text with an empty string, so its empty
+strings were lost. Such a file is now refused until `quotedEmptyIsNull` is declared. A quoted number, date or boolean still selects NULL,
+since refusing those files would refuse every export that quotes all cells and has a NULL text.

@@ -16,7 +16,7 @@ class CsvAmbiguityTest extends TextTableFixture {
             a,b~1,x~,~2,y        | 3 | 1,x~2,y | 1,x~NULL,NULL~2,y
             a;b~;~1;x~~          | 2 | 1,x     | NULL,NULL~1,x
             a,b,c~,~~ , ,~1,x,y  | 4 | 1,x,y   | NULL,NULL,NULL~1,x,y
-            "a","b"~"",""~"x","" | 2 | x,NULL  | NULL,NULL~x,NULL
+            "a","b"~"","x"~"",""~"1","" | 3 | NULL,x~1,NULL | NULL,x~NULL,NULL~1,NULL
             """)
     void rowOfOnlyDelimitersNeedsADeclaration(String text, int line, String rowsIfSkipped, String rowsIfRead)
             throws IOException {
@@ -47,6 +47,7 @@ class CsvAmbiguityTest extends TextTableFixture {
             city~Leeds~""~York         | Leeds~NULL~York | Leeds~~York
             "city"~"Leeds"~""~"York"   | Leeds~NULL~York | Leeds~~York
             "id","city"~1,"Leeds"~2,"" | 1,Leeds~2,NULL  | 1,Leeds~2,
+            "a","city"~"x","Y"~"z",""  | x,Y~z,NULL      | x,Y~z,
             """)
     void quotedNullOfPandasNeedsADeclaration(String text, String rowsIfNull, String rowsIfEmpty) throws IOException {
         assertRefused(text, 3, "column city may be NULL", "quotedEmptyIsNull");
