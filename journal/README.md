@@ -1,78 +1,113 @@
 # Journal
 
-One file for each design decision: the problem, the options with their numbers, and what failed.
-[`bugs/`](bugs/) has one file for each bug: who found it, its cause, its fix, what that cost, and its test.
-[One table](cost-of-fixes.md) has the main costs.
+One file for each design decision: the problem, the options with their numbers, and what failed. [Bugs](#bugs) are listed apart.
 
-- [Finding slow operators with analyst queries](analyst-queries.md)
-- [The analyzer](analyzer.md)
-- [The baseline](baseline.md)
-- [The block codec](block-codec.md)
-- [Testing for the bugs of other engines](bugs-of-other-engines.md)
-- [Cardinality estimates](cardinality-estimates.md)
-- [Round trips and result pages](client-protocol.md)
-- [Correlated sub-queries without a copy of the outer query](correlation-without-copies.md)
-- [Fault tests that cannot race with their query](deterministic-fault-tests.md)
-- [Aggregating before joins](eager-aggregation.md)
-- [Expression evaluation](expression-evaluation.md)
-- [Faults that the first scheduler did not notice](failure-detection.md)
-- [Reading files as they come](file-formats.md)
-- [Dividing one text file into splits](text-splits.md)
-- [The first runs on separate machines](first-scale-run.md)
-- [Matching Trino's functions](function-conformance.md)
-- [Functions that were slower than Trino](function-speed.md)
-- [Regular expressions and JSON paths](regular-expressions-and-json-paths.md)
-- [Keeping stock clients alive through failovers and gateway kills](gateway-failover.md)
-- [An embedded store that survives a kill](gateway-store.md)
+## Queries under faults
+
+- [The Raft log: transport, restarts and elections](raft-log.md)
+- [The scheduler: state, log round trips and simulation](scheduler.md)
+- [A query has one owner](one-owner.md)
 - [Queries that outlive their clients](detached-queries.md)
+- [Faults that the first scheduler did not notice](failure-detection.md)
+- [Recovery that weighs its cost](recovery-cost.md)
+- [The cost of a lost rack and of slow nodes](fault-cost.md)
+- [Stragglers](stragglers.md)
+- [Machines that come and go](machine-churn.md)
+- [Who waits for a slot](slots.md)
+- [Making a query fail alone in the coordinator](query-isolation.md)
+- [Plans, messages and log records are Java records](serialization.md)
+
+## Spool and exchanges
+
+- [Spool data path](spool-data-path.md)
+- [Spool replication: fan-out or chain](spool-replication.md)
+- [The spool with cold data](spool-cold-data.md)
+- [Failing or waiting by projected output](spool-projection.md)
+- [The block codec](block-codec.md)
+- [Sharing and bypassing exchanges](sharing-and-bypassing-exchanges.md)
+
+## Planning
+
+- [The analyzer](analyzer.md)
+- [The optimizer does not use Calcite](optimizer-without-calcite.md)
+- [Cardinality estimates](cardinality-estimates.md)
+- [Statistics without ANALYZE](table-statistics.md)
+- [Stage planning](stage-planning.md)
+- [Stage shapes, broadcasts and saved filters](stage-shapes.md)
+- [Logical rewrites that shuffle less](shuffling-less.md)
+- [Aggregating before joins](eager-aggregation.md)
+- [Correlated sub-queries without a copy of the outer query](correlation-without-copies.md)
+- [Errors of rows that a plan drops](deferred-errors.md)
+- [What the optimizer may not move, merge or repeat](view-barriers-and-random-calls.md)
+- [What TPC-DS showed about the optimizer](tpcds-plans.md)
+
+## Operators and functions
+
 - [Hash tables for joins and aggregations](hash-tables.md)
-- [Hot window partitions](hot-windows.md)
-- [Committing to an Iceberg catalog once](iceberg-commits.md)
-- [MERGE, UPDATE, DELETE and maintenance](row-changes.md)
-- [JIT warm-up and the fixed cost of a task](jit-warm-up.md)
-- [Managing local processes](local-processes.md)
-- [Operating the service](operating-the-service.md)
 - [One partitioner for the cache and for spilling](operator-partitioning.md)
 - [The row path](row-path.md)
 - [Key transforms, and the row path's scalar passes](key-transforms.md)
-- [The optimizer does not use Calcite](optimizer-without-calcite.md)
+- [Hot window partitions](hot-windows.md)
+- [Window aggregates through the grouping interface](window-aggregates.md)
+- [MATCH_RECOGNIZE as a function over arrays](row-patterns.md)
+- [Expression evaluation](expression-evaluation.md)
+- [Matching Trino's functions](function-conformance.md)
+- [Functions that were slower than Trino](function-speed.md)
+- [Regular expressions and JSON paths](regular-expressions-and-json-paths.md)
+- [JIT warm-up and the fixed cost of a task](jit-warm-up.md)
+- [Fitting a worker into 512 MB](worker-memory.md)
 - [Workers with far more tasks than cores](oversubscribed-workers.md)
+
+## Tables and files
+
+- [The connector API](connector-api.md)
 - [The Parquet scan](parquet-scan.md)
 - [Writing Parquet](parquet-writer.md)
-- [Promise check](promise-check.md)
-- [Oracles for the query fuzzer](query-fuzzer.md)
-- [The fixed cost of a query](query-latency.md)
-- [The Raft log: transport, restarts and elections](raft-log.md)
-- [Rooflines of the scan, the spool and a stage boundary](rooflines.md)
-- [MATCH_RECOGNIZE as a function over arrays](row-patterns.md)
-- [Scaling from 8 to 250 workers](scaling.md)
-- [The scheduler: state, log round trips and simulation](scheduler.md)
-- [Plans, messages and log records are Java records](serialization.md)
-- [The spool with cold data](spool-cold-data.md)
-- [Spool data path](spool-data-path.md)
-- [Spool replication: fan-out or chain](spool-replication.md)
-- [Stage planning](stage-planning.md)
-- [Stage shapes, broadcasts and saved filters](stage-shapes.md)
-- [Stragglers](stragglers.md)
+- [Reading files as they come](file-formats.md)
+- [Dividing one text file into splits](text-splits.md)
+- [Ambiguous CSV files are refused](csv-refuse-ambiguity.md)
+- [Reading files by the types and names that they were written with](written-types-and-names.md)
 - [Committing a table change exactly once](table-commit.md)
-- [Checksums for table files](table-checksums.md)
-- [Statistics without ANALYZE](table-statistics.md)
-- [Running the tests in parallel](test-parallelism.md)
-- [What TPC-DS showed about the optimizer](tpcds-plans.md)
-- [Web UI](web-ui.md)
-- [Window aggregates through the grouping interface](window-aggregates.md)
-- [Fitting a worker into 512 MB](worker-memory.md)
+- [Committing to an Iceberg catalog once](iceberg-commits.md)
+- [MERGE, UPDATE, DELETE and maintenance](row-changes.md)
 - [Which tasks write a table's files](write-distribution.md)
-- [What the optimizer may not move, merge or repeat](view-barriers-and-random-calls.md)
-- [Making a query fail alone in the coordinator](query-isolation.md)
-- [Logical rewrites that shuffle less](shuffling-less.md)
-- [Recovery that weighs its cost](recovery-cost.md)
-- [The cost of a lost rack and of slow nodes](fault-cost.md)
-- [Who waits for a slot](slots.md)
-- [The measurements of release 0.1.0](first-release-measurements.md)
+- [Checksums for table files](table-checksums.md)
+- [Deletion needs an owner](garbage-collection.md)
+
+## Clients and operation
+
+- [Round trips and result pages](client-protocol.md)
+- [Keeping stock clients alive through failovers and gateway kills](gateway-failover.md)
+- [An embedded store that survives a kill](gateway-store.md)
+- [Web UI](web-ui.md)
+- [Managing local processes](local-processes.md)
+- [Operating the service](operating-the-service.md)
+
+## Measurements
+
+- [Rooflines of the scan, the spool and a stage boundary](rooflines.md)
+- [The baseline](baseline.md)
+- [Finding slow operators with analyst queries](analyst-queries.md)
+- [The fixed cost of a query](query-latency.md)
+- [The first runs on separate machines](first-scale-run.md)
+- [Scaling from 8 to 250 workers](scaling.md)
 - [Measuring on real machines and unseen queries](reference-clusters.md)
-- [Sharing and bypassing exchanges](sharing-and-bypassing-exchanges.md)
+- [The measurements of release 0.1.0](first-release-measurements.md)
+- [Timings on one machine before the second release](release-timings.md)
+
+## Testing
+
+- [Promise check](promise-check.md)
+- [The long promise checks](long-promise-checks.md)
+- [Four loosened checks are strict again](strict-checks-restored.md)
+- [Fault tests that cannot race with their query](deterministic-fault-tests.md)
+- [Oracles for the query fuzzer](query-fuzzer.md)
+- [Testing for the bugs of other engines](bugs-of-other-engines.md)
+- [Running the tests in parallel](test-parallelism.md)
 - [An independent review before the release](release-review.md)
 - [A check as a new analyst and a new operator](new-user-check.md)
-- [Timings on one machine before the second release](release-timings.md)
-- [The long promise checks](long-promise-checks.md)
+
+## Bugs
+
+[`bugs/`](bugs/) has one file for each bug: who found it, its cause, its fix, what that cost, and its test.
+[One table](cost-of-fixes.md) has the main costs.

@@ -31,7 +31,7 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
         }
         if (!bug.isIntermittent()) {
             throw new AssertionError("The test of " + bug.value()
-                    + " passed. If the bug is fixed, remove @ExpectedFailure and the README's known issue.");
+                    + " passed. If the bug is fixed, remove @ExpectedFailure and its known issue.");
         }
     }
 }

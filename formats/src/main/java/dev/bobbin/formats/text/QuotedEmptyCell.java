@@ -27,8 +27,11 @@ enum QuotedEmptyCell {
         if (firstRows.stream()
                 .allMatch(row -> row.isBlankLine()
                         || listUnquotedCells(row, columnCount).findAny().isEmpty())) {
-            // pyarrow quotes only text, and no NULL. Its file differs from one with all cells quoted only in other types.
-            return columnCount > 1 && firstRows.stream().anyMatch(row -> hasNonTextValue(row, columnCount)) ? NULL : AMBIGUOUS;
+            // pyarrow quotes only text, and no NULL. Its file differs from one with all cells quoted only in other
+            // types.
+            return columnCount > 1 && firstRows.stream().anyMatch(row -> hasNonTextValue(row, columnCount))
+                    ? NULL
+                    : AMBIGUOUS;
         }
         boolean hasUnquotedNull = firstRows.stream()
                 .flatMap(row -> listUnquotedCells(row, columnCount))
