@@ -6,32 +6,45 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.DictionaryIdCache;
 import dev.bobbin.execution.task.Parallelizer;
+import dev.bobbin.core.vector.BatchGatherer;
+import java.util.BitSet;
 import java.util.List;
 
 /** Numbers keys of any type in the order of their first occurrence. */
 final class HashedGroupIndex {
     private final RowStore storedValues;
     private final StoredKeys storedKeys;
-    private final KeyLookup lookup;
-    private final TagTable table;
+    private final KeyWords words;
+    private final InexactKeyComparator comparator;
+    private final GroupIdTable table;
+    private final BitSet allColumns = new BitSet();
     private final RunFinder runs;
     private final DictionaryIdCache dictionaryIds = new DictionaryIdCache();
-    private int[] newRows = new int[0];
+    private int[] candidateIds = new int[0];
+    private int[] comparedRows = new int[0];
+    private long[] differences = new long[0];
 
     /** Indexes the distinct keys in {@code storedValues}, to which it appends further keys. */
     HashedGroupIndex(List<Type> types, RowStore storedValues) {
         this.storedValues = storedValues;
-        lookup = new KeyLookup(types);
+        storedKeys = new StoredKeys(types);
+        words = new KeyWords(types);
+        comparator = new InexactKeyComparator(types);
+        table = new GroupIdTable(storedValues.getRowCount());
         runs = new RunFinder(types.size());
-        int[] tags = new int[storedValues.getRowCount()];
-        storedKeys = StoredKeys.ofRows(
-                types, storedValues.build(), tags, Parallelizer.createSequential(ThreadControl::yieldIfNeeded));
-        table = TagTable.ofDistinctKeys(tags);
+        allColumns.set(0, types.size());
+        Batch keys = storedValues.build();
+        BatchGatherer slicer = new BatchGatherer(types.size());
+        int[] ids = new int[Math.min(keys.rowCount(), Batch.TARGET_ROW_COUNT)];
+        for (int offset = 0; offset < keys.rowCount(); offset += ids.length) {
+            ThreadControl.yieldIfNeeded();
+            indexKeys(slicer.slice(keys, offset, Math.min(ids.length, keys.rowCount() - offset)), offset, ids);
+        }
     }
 
     /** Removes all keys. The caller empties the stored values afterwards. */
     void clear() {
-        table.clear(storedValues.getRowCount());
+        table.clear();
         storedKeys.clear();
         dictionaryIds.clear();
     }
@@ -50,30 +63,75 @@ final class HashedGroupIndex {
     }
 
     private void addKeys(Batch keys, int[] ids) {
-        lookup.findAll(table, storedKeys, storedValues.build(), keys, ids);
-        KeyWords words = lookup.getWords();
-        int[] tags = words.getTags();
-        newRows = Buffers.ensureLength(newRows, keys.rowCount());
-        int missingCount = Selections.selectNegative(ids, keys.rowCount(), newRows);
-        int firstNewId = storedValues.getRowCount();
-        int[] probeDistances = lookup.getProbeDistances();
-        table.ensureCapacity(firstNewId + missingCount, probeDistances);
-        boolean exact = words.getInexactColumns().isEmpty();
-        // A missing key can equal only a key that this batch added.
-        TagTable.KeyEquality equality = (row, id) -> id >= firstNewId
-                && words.areEqual(row, newRows[id - firstNewId])
-                && (exact
-                        || row == newRows[id - firstNewId]
-                        || storedKeys.areEqual(words.getInexactColumns(), keys, row, keys, newRows[id - firstNewId]));
-        int newCount = 0;
-        for (int i = 0; i < missingCount; i++) {
-            int row = newRows[i];
-            int newId = firstNewId + newCount;
-            newRows[newCount] = row;
-            ids[row] = table.putMissing(tags[row], probeDistances[row], row, newId, equality);
-            newCount += (newId - 1 - ids[row]) >>> 31;
+        indexKeys(keys, storedValues.getRowCount(), ids);
+        storedValues.appendSelected(keys, table.getNewRows(), table.getNewCount());
+    }
+
+    private void indexKeys(Batch keys, int firstNewId, int[] ids) {
+        words.load(keys);
+        table.insertAll(words.getHashes(), keys.rowCount(), ids);
+        storedKeys.append(words, table.getNewRows(), table.getNewCount());
+        int matchedCount = keys.rowCount() - table.getNewCount();
+        if (verifyWords(ids, matchedCount) && verifyValues(keys, firstNewId, ids, matchedCount)) {
+            return;
         }
-        storedValues.appendSelected(keys, newRows, newCount);
-        storedKeys.append(words, newRows, newCount);
+        storedKeys.removeLast(table.getNewCount());
+        Batch stored = storedValues.build();
+        table.reinsertAll(words.getHashes(), keys.rowCount(), ids, (row, id) -> id < firstNewId
+                ? storedKeys.areEqual(allColumns, keys, row, stored, id)
+                : storedKeys.areEqual(allColumns, keys, row, keys, table.getNewRows()[id - firstNewId]));
+        storedKeys.append(words, table.getNewRows(), table.getNewCount());
+    }
+
+    /** Returns whether each matched row has the words of its group. */
+    private boolean verifyWords(int[] ids, int matchedCount) {
+        int[] rows = table.getMatchedRows();
+        candidateIds = Buffers.ensureLength(candidateIds, matchedCount);
+        differences = Buffers.ensureLength(differences, matchedCount);
+        for (int i = 0; i < matchedCount; i++) {
+            candidateIds[i] = ids[rows[i]];
+        }
+        storedKeys.compareWords(words, rows, candidateIds, matchedCount, differences);
+        return hasNoDifference(matchedCount);
+    }
+
+    /** Returns whether each matched row, whose words are verified, has the values of its group. */
+    private boolean verifyValues(Batch keys, int firstNewId, int[] ids, int matchedCount) {
+        BitSet columns = storedKeys.getInexactColumns();
+        if (columns.isEmpty()) {
+            return true;
+        }
+        int count = selectMatches(ids, matchedCount, firstNewId, false);
+        comparator.compareColumns(columns, keys, comparedRows, storedValues.build(), candidateIds, count, differences);
+        // The values of the new groups are only in the batch.
+        count = selectMatches(ids, matchedCount, firstNewId, true);
+        for (int i = 0; i < count; i++) {
+            candidateIds[i] = table.getNewRows()[candidateIds[i] - firstNewId];
+        }
+        comparator.compareColumns(columns, keys, comparedRows, keys, candidateIds, count, differences);
+        return hasNoDifference(matchedCount);
+    }
+
+    /** Lists the matched rows of the new or of the earlier groups, with their IDs, and returns their count. */
+    private int selectMatches(int[] ids, int matchedCount, int firstNewId, boolean newGroups) {
+        int[] rows = table.getMatchedRows();
+        comparedRows = Buffers.ensureLength(comparedRows, matchedCount);
+        int inversion = Buffers.toInt(newGroups);
+        int count = 0;
+        for (int i = 0; i < matchedCount; i++) {
+            int id = ids[rows[i]];
+            comparedRows[count] = rows[i];
+            candidateIds[count] = id;
+            count += ((id - firstNewId) >>> 31) ^ inversion;
+        }
+        return count;
+    }
+
+    private boolean hasNoDifference(int count) {
+        long bits = 0;
+        for (int i = 0; i < count; i++) {
+            bits |= differences[i];
+        }
+        return bits == 0;
     }
 }

@@ -40,7 +40,6 @@ final class KeyWords {
     private final BitSet inexactColumns = new BitSet();
     private final VectorGatherer gatherer = new VectorGatherer();
     private long[] hashes = new long[0];
-    private int[] tags = new int[0];
 
     KeyWords(List<Type> types) {
         this.types = types;
@@ -61,21 +60,12 @@ final class KeyWords {
         return words;
     }
 
-    int[] getTags() {
-        return tags;
-    }
-
     BitSet getInexactColumns() {
         return inexactColumns;
     }
 
-    boolean areEqual(int leftRow, int rightRow) {
-        for (long[] column : words) {
-            if (column[leftRow] != column[rightRow]) {
-                return false;
-            }
-        }
-        return true;
+    long[] getHashes() {
+        return hashes;
     }
 
     void load(Batch keys) {
@@ -98,7 +88,7 @@ final class KeyWords {
                 }
             }
         }
-        computeTags(rowCount);
+        computeHashes(rowCount);
     }
 
     /** Returns whether the words determine the values. {@code last} is {@code first} for a type of one word. */
@@ -185,9 +175,8 @@ final class KeyWords {
         return signs >= 0;
     }
 
-    private void computeTags(int rowCount) {
+    private void computeHashes(int rowCount) {
         hashes = Buffers.ensureLength(hashes, rowCount);
-        tags = Buffers.ensureLength(tags, rowCount);
         long[] mixed = hashes;
         Arrays.fill(mixed, 0, rowCount, 0);
         for (long[] column : words) {
@@ -196,9 +185,16 @@ final class KeyWords {
                 mixed[row] = product ^ (product >>> 32);
             }
         }
-        int[] result = tags;
         for (int row = 0; row < rowCount; row++) {
-            result[row] = (int) ((mixed[row] * MULTIPLIER) >>> 32);
+            mixed[row] *= MULTIPLIER;
+        }
+    }
+
+    /** Writes the top half of the hash of each of {@code rowCount} rows to {@code tags}, from {@code offset}. */
+    void writeTags(int rowCount, int[] tags, int offset) {
+        long[] mixed = hashes;
+        for (int row = 0; row < rowCount; row++) {
+            tags[offset + row] = (int) (mixed[row] >>> 32);
         }
     }
 }

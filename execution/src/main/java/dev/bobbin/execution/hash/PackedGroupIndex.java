@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers keys whose columns pack into one long, in the order of their first occurrence. Dense packed keys index an
- * array. Others use a {@link TagTable}, whose tags need no verification up to 32 bits.
+ * array. Others use a {@link GroupIdTable}, and need no verification while they have no more bits than its tags.
  */
 final class PackedGroupIndex {
+    static final long HASH_MULTIPLIER = 0xD6E8_FEB8_6659_FD93L;
     private static final long SMALL_ARRAY_LENGTH = 1 << 16;
     private static final long MAX_ARRAY_LENGTH = 1 << 28;
     private static final int MAX_ARRAY_ENTRIES_PER_GROUP = 12;
@@ -28,16 +29,13 @@ final class PackedGroupIndex {
     /** The group ID plus one, by packed key. */
     private int[] array = new int[0];
 
-    private @Nullable TagTable table;
-    /** The packed key of each group, if tags do not determine it. */
+    private @Nullable GroupIdTable table;
+    /** The packed key of each group, if it can have more bits than a tag. */
     private long @Nullable [] wideKeys;
 
-    private final TagTable.Finder finder = new TagTable.Finder();
     private long[] packedKeys = new long[0];
-    private int[] tags = new int[0];
+    private long[] hashes = new long[0];
     private int[] newRows = new int[0];
-    private final TagTable.KeyEquality wideKeyEquality =
-            (row, id) -> Objects.requireNonNull(wideKeys)[id] == packedKeys[row];
 
     PackedGroupIndex(List<Type> types, RowStore storedKeys, long memoryBytes) {
         this.storedKeys = storedKeys;
@@ -60,7 +58,7 @@ final class PackedGroupIndex {
             loadKeys(keys);
         }
         int newCount = addLoadedKeys(keys.rowCount(), ids);
-        storedKeys.appendSelected(keys, newRows, newCount);
+        storedKeys.appendSelected(keys, table == null ? newRows : table.getNewRows(), newCount);
         return true;
     }
 
@@ -69,7 +67,7 @@ final class PackedGroupIndex {
         Arrays.stream(coders).forEach(KeyCoder::releaseCodes);
         Arrays.fill(array, 0);
         if (table != null) {
-            table.clear(groupCount);
+            table.clear();
         }
         groupCount = 0;
     }
@@ -104,7 +102,7 @@ final class PackedGroupIndex {
     private void rebuildIndex() {
         boolean dense = isDense();
         array = new int[dense ? (int) cardinality : 0];
-        table = dense ? null : new TagTable(groupCount);
+        table = dense ? null : new GroupIdTable(groupCount);
         wideKeys = cardinality > 1L << Integer.SIZE ? new long[groupCount] : null;
         groupCount = 0;
         Batch keys = storedKeys.build();
@@ -120,7 +118,6 @@ final class PackedGroupIndex {
     /** Writes the IDs, lists the first row of each new group in {@code newRows}, and returns their count. */
     private int addLoadedKeys(int rowCount, int[] ids) {
         packedKeys = Buffers.ensureLength(packedKeys, rowCount);
-        newRows = Buffers.ensureLength(newRows, rowCount);
         Arrays.fill(packedKeys, 0, rowCount, 0);
         long multiplier = 1;
         for (int column = coders.length - 1; column >= 0; column--) {
@@ -144,6 +141,7 @@ final class PackedGroupIndex {
         if (signs >= 0) {
             return 0;
         }
+        newRows = Buffers.ensureLength(newRows, rowCount);
         int[] rows = newRows;
         int missingCount = Selections.selectNegative(ids, rowCount, rows);
         int firstEntry = groupCount + 1;
@@ -161,43 +159,53 @@ final class PackedGroupIndex {
         return newCount;
     }
 
-    private int addToTable(TagTable tagTable, int rowCount, int[] ids) {
-        tags = Buffers.ensureLength(tags, rowCount);
-        TagTable.computeTags(packedKeys, rowCount, tags);
-        finder.findAll(tagTable, tags, rowCount, ids);
+    private int addToTable(GroupIdTable idTable, int rowCount, int[] ids) {
+        int keyBitCount = Long.SIZE - Long.numberOfLeadingZeros(cardinality);
+        computeHashes(rowCount, keyBitCount);
+        idTable.insertAll(hashes, rowCount, ids);
+        if (wideKeys == null) {
+            return idTable.getNewCount();
+        }
+        if (wideKeys.length < groupCount + rowCount) {
+            wideKeys = Arrays.copyOf(wideKeys, 2 * groupCount + rowCount);
+        }
         long[] groupKeys = wideKeys;
-        if (groupKeys != null) {
-            if (groupKeys.length < groupCount + rowCount) {
-                groupKeys = Arrays.copyOf(groupKeys, 2 * groupCount + rowCount);
-                wideKeys = groupKeys;
-            }
-            discardCollisions(groupKeys, rowCount, ids);
+        storeNewKeys(idTable, groupKeys);
+        if (keyBitCount > idTable.getTagBitCount() && !verifyKeys(groupKeys, rowCount, ids)) {
+            idTable.reinsertAll(hashes, rowCount, ids, (row, id) ->
+                    packedKeys[row] == (id < groupCount ? groupKeys[id] : packedKeys[idTable.getNewRows()[id - groupCount]]));
+            storeNewKeys(idTable, groupKeys);
         }
-        int missingCount = Selections.selectNegative(ids, rowCount, newRows);
-        int[] probeDistances = finder.getProbeDistances();
-        tagTable.ensureCapacity(groupCount + missingCount, probeDistances);
-        TagTable.KeyEquality equality = groupKeys == null ? TagTable.EXACT_TAGS : wideKeyEquality;
-        int newCount = 0;
-        for (int i = 0; i < missingCount; i++) {
-            int row = newRows[i];
-            int newId = groupCount + newCount;
-            newRows[newCount] = row;
-            if (groupKeys != null) {
-                groupKeys[newId] = packedKeys[row];
-            }
-            ids[row] = tagTable.putMissing(tags[row], probeDistances[row], row, newId, equality);
-            newCount += (newId - 1 - ids[row]) >>> 31;
-        }
-        return newCount;
+        return idTable.getNewCount();
     }
 
-    private void discardCollisions(long[] groupKeys, int rowCount, int[] ids) {
-        int candidateCount = Selections.selectNonNegative(ids, rowCount, newRows);
-        for (int i = 0; i < candidateCount; i++) {
-            int row = newRows[i];
-            if (groupKeys[ids[row]] != packedKeys[row]) {
-                ids[row] = -1;
-            }
+    /** The top {@code keyBitCount} bits of a hash are a bijection of its key. */
+    private void computeHashes(int rowCount, int keyBitCount) {
+        hashes = Buffers.ensureLength(hashes, rowCount);
+        long[] keys = packedKeys;
+        long[] result = hashes;
+        long mask = -1L << (Long.SIZE - keyBitCount);
+        long multiplier = HASH_MULTIPLIER << (Long.SIZE - keyBitCount);
+        int shift = (keyBitCount + 1) / 2;
+        for (int row = 0; row < rowCount; row++) {
+            long product = keys[row] * multiplier;
+            result[row] = ((product ^ (product >>> shift)) & mask) * HASH_MULTIPLIER;
         }
+    }
+
+    private void storeNewKeys(GroupIdTable idTable, long[] groupKeys) {
+        int[] rows = idTable.getNewRows();
+        int newCount = idTable.getNewCount();
+        for (int i = 0; i < newCount; i++) {
+            groupKeys[groupCount + i] = packedKeys[rows[i]];
+        }
+    }
+
+    private boolean verifyKeys(long[] groupKeys, int rowCount, int[] ids) {
+        long differences = 0;
+        for (int row = 0; row < rowCount; row++) {
+            differences |= groupKeys[ids[row]] ^ packedKeys[row];
+        }
+        return differences == 0;
     }
 }

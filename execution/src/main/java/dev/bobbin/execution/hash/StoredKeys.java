@@ -51,7 +51,7 @@ public final class StoredKeys {
             batchWords.load(slicer.slice(keys, offset, count));
             storeWords(batchWords, rows, count, offset);
             inexact.or(batchWords.getInexactColumns());
-            System.arraycopy(batchWords.getTags(), 0, tags, offset, count);
+            batchWords.writeTags(count, tags, offset);
         }
         return inexact;
     }
@@ -89,6 +89,10 @@ public final class StoredKeys {
         storeWords(source, rows, count, keyCount);
         keyCount += count;
         inexactColumns.or(source.getInexactColumns());
+    }
+
+    void removeLast(int count) {
+        keyCount -= count;
     }
 
     private void storeWords(KeyWords source, int[] rows, int count, int firstId) {

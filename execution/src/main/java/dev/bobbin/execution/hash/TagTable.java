@@ -1,7 +1,6 @@
 package dev.bobbin.execution.hash;
 
 import dev.bobbin.core.vector.Buffers;
-import java.util.Arrays;
 
 /**
  * An open-addressing table from 32-bit tags to IDs, with linear probing. A slot is one long, and its index is the top
@@ -20,12 +19,13 @@ public final class TagTable {
     }
 
     /** {@code tag << 32 | id + 1}, or 0 if empty. */
-    private long[] slots;
+    private final long[] slots;
 
-    private int shift;
+    private final int shift;
 
     public TagTable(int entryCount) {
-        allocateSlots(getSlotCount(entryCount));
+        slots = new long[getSlotCount(entryCount)];
+        shift = Integer.numberOfLeadingZeros(slots.length) + 1;
     }
 
     /** Returns a table in which the key with {@code tags[id]} has that ID. */
@@ -37,9 +37,14 @@ public final class TagTable {
         return table;
     }
 
-    private static int getSlotCount(int entryCount) {
+    static int getSlotCount(int entryCount) {
         int slotCount = Math.multiplyExact(Integer.highestOneBit(Math.max(entryCount, 2) - 1), 4);
         return slotCount < MAX_SPARSE_SLOT_COUNT ? 2 * slotCount : slotCount;
+    }
+
+    /** Returns the greatest entry count for which {@link #getSlotCount} returns {@code slotCount}. */
+    static int getMaxEntryCount(int slotCount) {
+        return slotCount < MAX_SPARSE_SLOT_COUNT ? slotCount / 4 : slotCount / 2;
     }
 
     /** Returns the size of a table for {@code entryCount} entries. */
@@ -60,12 +65,6 @@ public final class TagTable {
     public static final class Finder {
         private long[] loadedSlots = new long[0];
         private int[] pendingRows = new int[0];
-        private int[] probeDistances = new int[0];
-
-        /** Returns how many slots with other tags each row of the latest lookup has passed. */
-        int[] getProbeDistances() {
-            return probeDistances;
-        }
 
         /**
          * Writes the ID of the first entry with each tag, or -1. Each round loads its slots in a loop of its own, in which the
@@ -74,12 +73,10 @@ public final class TagTable {
         public void findAll(TagTable table, int[] tags, int count, int[] ids) {
             loadedSlots = Buffers.ensureLength(loadedSlots, count);
             pendingRows = Buffers.ensureLength(pendingRows, count);
-            probeDistances = Buffers.ensureLength(probeDistances, count);
-            Arrays.fill(probeDistances, 0, count, 0);
             table.loadFirstSlots(tags, count, loadedSlots);
             int pendingCount = matchFirstSlots(tags, count, loadedSlots, ids, pendingRows);
             for (int distance = 1; pendingCount > 0; distance++) {
-                table.loadSlots(tags, pendingRows, pendingCount, distance, loadedSlots, probeDistances);
+                table.loadSlots(tags, pendingRows, pendingCount, distance, loadedSlots);
                 pendingCount = matchSlots(tags, pendingRows, pendingCount, loadedSlots, ids);
             }
         }
@@ -94,13 +91,12 @@ public final class TagTable {
         }
     }
 
-    private void loadSlots(int[] tags, int[] rows, int count, int distance, long[] target, int[] distances) {
+    private void loadSlots(int[] tags, int[] rows, int count, int distance, long[] target) {
         long[] table = slots;
         int indexShift = shift;
         int mask = table.length - 1;
         for (int i = 0; i < count; i++) {
             target[i] = table[((tags[rows[i]] >>> indexShift) + distance) & mask];
-            distances[rows[i]] = distance;
         }
     }
 
@@ -152,21 +148,6 @@ public final class TagTable {
     }
 
     /**
-     * Like {@link #putIfAbsent}, for a row whose lookup has passed {@code probeDistance} slots and failed, in a table
-     * that has not grown since. {@code equality} holds for {@code newId}, so only a collision takes an unpredictable branch.
-     */
-    int putMissing(int tag, int probeDistance, int row, int newId, KeyEquality equality) {
-        int index = ((tag >>> shift) + probeDistance) & (slots.length - 1);
-        long emptyMask = ((int) slots[index] - 1L) >> 63;
-        long slot = slots[index] | (((long) tag << 32 | (newId + 1)) & emptyMask);
-        if ((int) (slot >>> 32) != tag || !equality.isEqual(row, (int) slot - 1)) {
-            return putIfAbsent(tag, row, newId, equality);
-        }
-        slots[index] = slot;
-        return (int) slot - 1;
-    }
-
-    /**
      * Fills an empty table as {@link #putIfAbsent} would for each row in turn. {@code ids} holds each row's own number, or -1 to
      * leave the row out, and receives the IDs. The first row of each slot takes it without a branch; only the others probe.
      */
@@ -215,44 +196,6 @@ public final class TagTable {
             if (slot == 0 || ((int) (slot >>> 32) == tag && equality.isEqual(row, (int) slot - 1))) {
                 return index;
             }
-        }
-    }
-
-    /** Empties the table. It keeps its array unless that is far too large for {@code expectedEntryCount}. */
-    void clear(int expectedEntryCount) {
-        if (slots.length <= 4L * getSlotCount(expectedEntryCount)) {
-            Arrays.fill(slots, 0);
-        } else {
-            allocateSlots(getSlotCount(expectedEntryCount));
-        }
-    }
-
-    private void allocateSlots(int slotCount) {
-        slots = new long[slotCount];
-        shift = Integer.numberOfLeadingZeros(slotCount) + 1;
-    }
-
-    /** Sets {@code probeDistances} to 0 if the table grows, because its entries then move. */
-    void ensureCapacity(int entryCount, int[] probeDistances) {
-        int slotCount = getSlotCount(entryCount);
-        if (slotCount <= slots.length) {
-            return;
-        }
-        Arrays.fill(probeDistances, 0);
-        long[] previousSlots = slots;
-        allocateSlots(slotCount);
-        // Compacting first removes the unpredictable test for empty slots from the insertion loop.
-        int occupiedCount = 0;
-        for (long slot : previousSlots) {
-            previousSlots[occupiedCount] = slot;
-            occupiedCount += -(int) slot >>> 31;
-        }
-        for (int i = 0; i < occupiedCount; i++) {
-            int index = (int) (previousSlots[i] >>> 32) >>> shift;
-            while (slots[index] != 0) {
-                index = (index + 1) & (slotCount - 1);
-            }
-            slots[index] = previousSlots[i];
         }
     }
 }
