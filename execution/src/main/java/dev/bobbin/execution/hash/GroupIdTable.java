@@ -9,7 +9,8 @@ import java.util.Arrays;
  * That is rare, because a tag has all the bits of a slot that its ID does not need (journal/group-tables.md).
  */
 final class GroupIdTable {
-    private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 15;
+    /** A smaller table stays in the level 2 cache. */
+    private static final int MIN_PREFETCHED_SLOT_COUNT = 1 << 16;
 
     /** Linear probing from the hash's top bits. A slot is 0, or a hash whose low {@code log2(slots.length)} bits are the ID plus one. */
     private long[] slots;

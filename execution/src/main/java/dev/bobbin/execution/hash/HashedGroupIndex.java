@@ -13,13 +13,14 @@ import java.util.List;
 /** Numbers keys of any type in the order of their first occurrence. */
 final class HashedGroupIndex {
     private final RowStore storedValues;
-    private final StoredKeys storedKeys;
-    private final KeyWords words;
-    private final InexactKeyComparator comparator;
-    private final GroupIdTable table;
-    private final BitSet allColumns = new BitSet();
+    private final List<Type> types;
+    private final KeyCompactor compactor;
     private final RunFinder runs;
     private final DictionaryIdCache dictionaryIds = new DictionaryIdCache();
+    private StoredKeys storedKeys;
+    private KeyWords words;
+    private InexactKeyComparator comparator;
+    private GroupIdTable table;
     private int[] candidateIds = new int[0];
     private int[] comparedRows = new int[0];
     private long[] differences = new long[0];
@@ -27,18 +28,27 @@ final class HashedGroupIndex {
     /** Indexes the distinct keys in {@code storedValues}, to which it appends further keys. */
     HashedGroupIndex(List<Type> types, RowStore storedValues) {
         this.storedValues = storedValues;
-        storedKeys = new StoredKeys(types);
-        words = new KeyWords(types);
-        comparator = new InexactKeyComparator(types);
-        table = new GroupIdTable(storedValues.getRowCount());
+        this.types = types;
+        compactor = new KeyCompactor(types);
         runs = new RunFinder(types.size());
-        allColumns.set(0, types.size());
+        rebuildIndex();
+    }
+
+    private void rebuildIndex() {
+        List<Type> compactTypes = compactor.getCompactTypes();
+        storedKeys = new StoredKeys(compactTypes);
+        words = new KeyWords(compactTypes);
+        comparator = new InexactKeyComparator(compactTypes);
+        table = new GroupIdTable(storedValues.getRowCount());
         Batch keys = storedValues.build();
         BatchGatherer slicer = new BatchGatherer(types.size());
         int[] ids = new int[Math.min(keys.rowCount(), Batch.TARGET_ROW_COUNT)];
         for (int offset = 0; offset < keys.rowCount(); offset += ids.length) {
             ThreadControl.yieldIfNeeded();
-            indexKeys(slicer.slice(keys, offset, Math.min(ids.length, keys.rowCount() - offset)), offset, ids);
+            if (!tryIndexKeys(slicer.slice(keys, offset, Math.min(ids.length, keys.rowCount() - offset)), offset, ids)) {
+                rebuildIndex();
+                return;
+            }
         }
     }
 
@@ -63,23 +73,36 @@ final class HashedGroupIndex {
     }
 
     private void addKeys(Batch keys, int[] ids) {
-        indexKeys(keys, storedValues.getRowCount(), ids);
+        while (!tryIndexKeys(keys, storedValues.getRowCount(), ids)) {
+            rebuildIndex();
+        }
         storedValues.appendSelected(keys, table.getNewRows(), table.getNewCount());
     }
 
-    private void indexKeys(Batch keys, int firstNewId, int[] ids) {
-        words.load(keys);
+    /** Returns false, and adds nothing, if the compact types have changed. */
+    private boolean tryIndexKeys(Batch keys, int firstNewId, int[] ids) {
+        Batch compactKeys = compactor.compactKeys(keys);
+        if (compactKeys == null) {
+            return false;
+        }
+        words.load(compactKeys);
         table.insertAll(words.getHashes(), keys.rowCount(), ids);
         storedKeys.append(words, table.getNewRows(), table.getNewCount());
         int matchedCount = keys.rowCount() - table.getNewCount();
-        if (verifyWords(ids, matchedCount) && verifyValues(keys, firstNewId, ids, matchedCount)) {
-            return;
+        if (!verifyWords(ids, matchedCount) || !verifyValues(compactKeys, firstNewId, ids, matchedCount)) {
+            reinsertKeys(keys, firstNewId, ids);
         }
+        return true;
+    }
+
+    private void reinsertKeys(Batch keys, int firstNewId, int[] ids) {
         storedKeys.removeLast(table.getNewCount());
         Batch stored = storedValues.build();
+        BitSet allColumns = new BitSet();
+        allColumns.set(0, types.size());
         table.reinsertAll(words.getHashes(), keys.rowCount(), ids, (row, id) -> id < firstNewId
-                ? storedKeys.areEqual(allColumns, keys, row, stored, id)
-                : storedKeys.areEqual(allColumns, keys, row, keys, table.getNewRows()[id - firstNewId]));
+                ? StoredKeys.areEqual(types, allColumns, keys, row, stored, id)
+                : StoredKeys.areEqual(types, allColumns, keys, row, keys, table.getNewRows()[id - firstNewId]));
         storedKeys.append(words, table.getNewRows(), table.getNewCount());
     }
 
@@ -102,7 +125,7 @@ final class HashedGroupIndex {
             return true;
         }
         int count = selectMatches(ids, matchedCount, firstNewId, false);
-        comparator.compareColumns(columns, keys, comparedRows, storedValues.build(), candidateIds, count, differences);
+        comparator.compareColumns(columns, keys, comparedRows, compactor.selectUncodedColumns(storedValues.build()), candidateIds, count, differences);
         // The values of the new groups are only in the batch.
         count = selectMatches(ids, matchedCount, firstNewId, true);
         for (int i = 0; i < count; i++) {

@@ -12,6 +12,7 @@ import java.util.List;
 
 /** Looks up batches of keys of any type in a {@link TagTable} whose IDs are those of {@link StoredKeys}. One thread uses it. */
 public final class KeyLookup {
+    private final List<Type> types;
     private final KeyWords words;
     private final BitSet allColumns = new BitSet();
     private final BitSet inexactColumns = new BitSet();
@@ -23,6 +24,7 @@ public final class KeyLookup {
     private long[] differences = new long[0];
 
     public KeyLookup(List<Type> types) {
+        this.types = types;
         comparator = new InexactKeyComparator(types);
         words = new KeyWords(types);
         allColumns.set(0, types.size());
@@ -54,7 +56,7 @@ public final class KeyLookup {
                 ids[rows[i]] = table.find(
                         tags[rows[i]],
                         rows[i],
-                        (row, id) -> stored.areEqual(allColumns, keys, row, storedValues, id));
+                        (row, id) -> StoredKeys.areEqual(types, allColumns, keys, row, storedValues, id));
             }
         }
     }

@@ -31,7 +31,7 @@ final class KeyWords {
     static final long NULL_WORD = 0xFE3C_6EF3_72FE_94F8L;
     private static final int TEXT_BYTES = 2 * Long.BYTES;
     private static final long LONG_TEXT_MARKER = 0xFFL << 56;
-    private static final long MULTIPLIER = 0xD6E8_FEB8_6659_FD93L;
+    static final long MULTIPLIER = 0xD6E8_FEB8_6659_FD93L;
 
     private final List<Type> types;
     /** For each word of a key, its value in each row. */

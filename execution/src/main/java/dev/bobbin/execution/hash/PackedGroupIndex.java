@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * array. Others use a {@link GroupIdTable}, and need no verification while they have no more bits than its tags.
  */
 final class PackedGroupIndex {
-    static final long HASH_MULTIPLIER = 0xD6E8_FEB8_6659_FD93L;
     private static final long SMALL_ARRAY_LENGTH = 1 << 16;
     private static final long MAX_ARRAY_LENGTH = 1 << 28;
     private static final int MAX_ARRAY_ENTRIES_PER_GROUP = 12;
@@ -185,11 +184,11 @@ final class PackedGroupIndex {
         long[] keys = packedKeys;
         long[] result = hashes;
         long mask = -1L << (Long.SIZE - keyBitCount);
-        long multiplier = HASH_MULTIPLIER << (Long.SIZE - keyBitCount);
+        long multiplier = KeyWords.MULTIPLIER << (Long.SIZE - keyBitCount);
         int shift = (keyBitCount + 1) / 2;
         for (int row = 0; row < rowCount; row++) {
             long product = keys[row] * multiplier;
-            result[row] = ((product ^ (product >>> shift)) & mask) * HASH_MULTIPLIER;
+            result[row] = ((product ^ (product >>> shift)) & mask) * KeyWords.MULTIPLIER;
         }
     }
 

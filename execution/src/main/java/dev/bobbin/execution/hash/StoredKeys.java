@@ -64,7 +64,7 @@ public final class StoredKeys {
                     return false;
                 }
             }
-            return areEqual(inexactColumns, keys, left, keys, right);
+            return areEqual(types, inexactColumns, keys, left, keys, right);
         };
     }
 
@@ -129,7 +129,7 @@ public final class StoredKeys {
     }
 
     /** Compares the values of some columns. */
-    boolean areEqual(BitSet columns, Batch left, int leftRow, Batch right, int rightRow) {
+    static boolean areEqual(List<Type> types, BitSet columns, Batch left, int leftRow, Batch right, int rightRow) {
         for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
             if (!ValueOrder.isNotDistinct(
                     types.get(column), left.getColumn(column), leftRow, right.getColumn(column), rightRow)) {

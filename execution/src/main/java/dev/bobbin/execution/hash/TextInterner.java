@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Re-encodes a text column with one dictionary that stays valid and only grows, for as long as it has few short values. */
 final class TextInterner {
-    private static final int MAX_ENTRY_COUNT = 1 << 10;
+    static final int ID_BIT_COUNT = 10;
+    private static final int MAX_ENTRY_COUNT = 1 << ID_BIT_COUNT;
     private static final int MAX_AVERAGE_ENTRY_BYTES = 64;
 
     private @Nullable GroupTable entries;

@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.ConstantVector;
 import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.ValueHasher;
 import dev.bobbin.core.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -59,7 +62,65 @@ class GroupTableTest {
         assertThat(getIds(table, keys)).isEqualTo(expected);
     }
 
-    /** With this many keys, about ten pairs share a 32-bit tag. The runs are long enough to be looked up once. */
+    /** The second column cancels the first column's term of the hash, so that all keys have one hash. */
+    @Test
+    void separatesKeysWithEqualHashes() {
+        long[] first = new Random(1).longs(300).toArray();
+        long[] second = Arrays.stream(first).map(value -> value * KeyWords.MULTIPLIER).map(product -> product ^ (product >>> 32)).toArray();
+        Batch keys = new Batch(300, new LongVector(300, first, null), new LongVector(300, second, null));
+        KeyWords words = new KeyWords(TWO_BIGINTS);
+        words.load(keys);
+        assertThat(words.getHashes()).containsOnly(0);
+
+        assertNumbersByFirstOccurrence(TWO_BIGINTS, keys);
+    }
+
+    /** The keys pack into 63 bits, and their hashes differ only in the bits that a slot uses for the ID. */
+    @Test
+    void separatesPackedKeysWithEqualTags() {
+        long span = 3L << 61;
+        long inverse = ValueHasher.invertOdd(KeyWords.MULTIPLIER);
+        LongStream collidingKeys = LongStream.range(1, 300)
+                .map(hash -> (hash * inverse) & Long.MAX_VALUE)
+                .map(mixed -> (((mixed ^ (mixed >>> 32)) * inverse) & Long.MAX_VALUE) - span / 32 - 1)
+                .filter(key -> key > 0 && key < span);
+        long[] keys = LongStream.concat(LongStream.of(0, span), collidingKeys).toArray();
+
+        assertNumbersByFirstOccurrence(List.of(SimpleType.BIGINT), new Batch(keys.length, new LongVector(keys.length, keys, null)));
+    }
+
+    /** One text column outgrows its dictionary early, one late and one never. Some values are too long for their words. */
+    @Test
+    void keepsIdsWhenTextColumnsOutgrowTheirDictionaries() {
+        int keyCount = 6000;
+        long[] numbers = IntStream.range(0, keyCount).mapToLong(row -> row % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE).toArray();
+        Batch keys = new Batch(keyCount, new LongVector(keyCount, numbers, null));
+        for (int runLength : new int[] {4, 500, 2}) {
+            keys = keys.appendColumns(Vector.of(VarcharType.VARCHAR, IntStream.range(0, keyCount)
+                    .map(row -> row / runLength)
+                    .mapToObj(index -> index == 3 ? Value.NULL : Value.of("x".repeat(index % 20) + index))
+                    .toList()));
+        }
+
+        assertNumbersByFirstOccurrence(List.of(SimpleType.BIGINT, VarcharType.VARCHAR, VarcharType.VARCHAR, VarcharType.VARCHAR), keys);
+    }
+
+    /** Adds {@code distinctKeys} in order, mixed with repetitions of earlier keys, before and after the table is cleared. */
+    private static void assertNumbersByFirstOccurrence(List<Type> types, Batch distinctKeys) {
+        Random random = new Random(1);
+        int[] expected = IntStream.range(0, 2 * distinctKeys.rowCount()).map(row -> row % 2 == 0 ? row / 2 : random.nextInt(row / 2 + 1)).toArray();
+        GroupTable table = new GroupTable(types, 1 << 20);
+        for (int pass = 0; pass < 2; pass++) {
+            for (int offset = 0; offset < expected.length; offset += 100) {
+                int[] rows = Arrays.copyOfRange(expected, offset, Math.min(offset + 100, expected.length));
+                assertThat(getIds(table, distinctKeys.gather(rows, rows.length))).isEqualTo(rows);
+            }
+            assertThat(table.getGroupCount()).isEqualTo(distinctKeys.rowCount());
+            table.clear();
+        }
+    }
+
+    /** The runs are long enough to be looked up once. */
     @Property
     void numbersManyKeysByFirstOccurrence(@ForAll boolean packable, @ForAll boolean clustered) {
         Random random = new Random(1);
