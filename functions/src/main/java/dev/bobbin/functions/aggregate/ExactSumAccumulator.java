@@ -8,6 +8,7 @@ import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Int128Vector;
 import dev.bobbin.core.vector.LongVector;
@@ -108,6 +109,7 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
             addPacked(groupIds, values, size, countBits);
             return;
         }
+        prefetchStates(states, 2, groupIds, size);
         for (int row = 0; row < size; row++) {
             addWord(groupIds[row], values[row], 1);
         }
@@ -299,14 +301,19 @@ final class ExactSumAccumulator extends FlatAccumulator implements SummingAccumu
     }
 
     private Int128Vector getNullableSums(int firstGroupId, int count) {
-        boolean[] nulls = null;
+        long[] source = states;
+        long signs = 0;
         for (int i = 0; i < count; i++) {
-            if (states[2 * (firstGroupId + i) + 1] == 0) {
-                nulls = nulls == null ? new boolean[count] : nulls;
-                nulls[i] = true;
-            }
+            signs |= source[2 * (firstGroupId + i) + 1] - 1;
         }
-        return getWideSums(firstGroupId, count, nulls);
+        if (signs >= 0) {
+            return getWideSums(firstGroupId, count, null);
+        }
+        long[] emptySigns = new long[count];
+        for (int i = 0; i < count; i++) {
+            emptySigns[i] = source[2 * (firstGroupId + i) + 1] - 1;
+        }
+        return getWideSums(firstGroupId, count, Buffers.copyBit(emptySigns, Long.SIZE - 1, count, new boolean[count]));
     }
 
     private Vector getSums(int firstGroupId, int count) {

@@ -72,6 +72,7 @@ final class LongExtremeAccumulator extends FlatAccumulator {
         boolean[] emptyGroups = empty;
         int size = vector.size();
         long[] groupKeys = keys;
+        prefetchStates(groupKeys, 1, groupIds, size);
         for (int row = 0; row < size; row++) {
             // No branch, which nulls and groups of a few rows would mispredict. The sign is that of the exact
             // difference.
