@@ -5,6 +5,7 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchGatherer;
 import dev.bobbin.core.vector.BooleanVector;
 import dev.bobbin.core.vector.Buffers;
+import dev.bobbin.core.vector.ConstantVector;
 import dev.bobbin.execution.hash.Selections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,10 @@ final class CallInput {
         groupIds = inputGroupIds;
         if (filterColumn == null) {
             return arguments;
+        }
+        if (input.getColumn(filterColumn) instanceof ConstantVector constant) {
+            BooleanVector condition = (BooleanVector) constant.getBase();
+            return !condition.isNull(0) && condition.values()[0] ? arguments : arguments.slice(0, 0);
         }
         selectedRows = Buffers.ensureLength(selectedRows, input.rowCount());
         int count = Selections.selectTrue(
