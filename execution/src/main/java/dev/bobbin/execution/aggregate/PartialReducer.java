@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reduces rows to states in segments. One ends when memory is full, when a larger table has stopped finding more
- * duplicates, at the {@link SegmentSizeLimit}, or when grouping removes little. In the last case it converts rows to states one by one for a while, and
+ * duplicates, or when grouping removes little. In the last case it converts rows to states one by one for a while, and
  * then tries again, because the input may change. Row and group counts alone decide.
  */
 final class PartialReducer {
@@ -22,7 +22,6 @@ final class PartialReducer {
 
     private final OperatorContext memory;
     private final GroupedStates states;
-    private final SegmentSizeLimit sizeLimit = new SegmentSizeLimit();
     private GrowthTrend trend = new GrowthTrend();
     private long segmentRowCount;
     private long passThroughRowCount;
@@ -42,11 +41,10 @@ final class PartialReducer {
         }
         states.add(batch);
         segmentRowCount += batch.rowCount();
-        sizeLimit.recordProgress(states.getGroupCount(), segmentRowCount);
         if (!shouldEndSegment()) {
             return null;
         }
-        planNextSegment();
+        passThroughRowCount = reducesRowCount() ? 0 : PASS_THROUGH_ROWS_PER_SAMPLED_ROW * segmentRowCount;
         segmentRowCount = 0;
         trend = new GrowthTrend();
         return Sources.runAfter(states.read(false), states::clear);
@@ -57,15 +55,6 @@ final class PartialReducer {
         return releasesMemory ? Sources.runAfter(states.read(false), memory::finish) : states.read(false);
     }
 
-    private void planNextSegment() {
-        if (!sizeLimit.isActive() && !reducesRowCount()) {
-            passThroughRowCount = PASS_THROUGH_ROWS_PER_SAMPLED_ROW * segmentRowCount;
-            sizeLimit.clearSamples();
-        } else {
-            sizeLimit.finishSegment(states.getGroupCount(), segmentRowCount);
-        }
-    }
-
     private boolean reducesRowCount() {
         return states.getGroupCount() <= MAX_USEFUL_GROUPS_PER_ROW * segmentRowCount;
     }
@@ -73,7 +62,6 @@ final class PartialReducer {
     private boolean shouldEndSegment() {
         int groupCount = states.getGroupCount();
         if (memory.isOverLimit()
-                || sizeLimit.isReached(groupCount)
                 || memory.getUsedBytes() > MAX_BYTES_PER_GROUP * groupCount
                 || (groupCount >= MAX_SAMPLE_GROUP_COUNT && !reducesRowCount())) {
             return true;
