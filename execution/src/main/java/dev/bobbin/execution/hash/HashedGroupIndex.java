@@ -3,10 +3,9 @@ package dev.bobbin.execution.hash;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BatchGatherer;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.DictionaryIdCache;
-import dev.bobbin.execution.task.Parallelizer;
-import dev.bobbin.core.vector.BatchGatherer;
 import java.util.BitSet;
 import java.util.List;
 
@@ -45,7 +44,8 @@ final class HashedGroupIndex {
         int[] ids = new int[Math.min(keys.rowCount(), Batch.TARGET_ROW_COUNT)];
         for (int offset = 0; offset < keys.rowCount(); offset += ids.length) {
             ThreadControl.yieldIfNeeded();
-            if (!tryIndexKeys(slicer.slice(keys, offset, Math.min(ids.length, keys.rowCount() - offset)), offset, ids)) {
+            if (!tryIndexKeys(
+                    slicer.slice(keys, offset, Math.min(ids.length, keys.rowCount() - offset)), offset, ids)) {
                 rebuildIndex();
                 return;
             }
@@ -100,9 +100,13 @@ final class HashedGroupIndex {
         Batch stored = storedValues.build();
         BitSet allColumns = new BitSet();
         allColumns.set(0, types.size());
-        table.reinsertAll(words.getHashes(), keys.rowCount(), ids, (row, id) -> id < firstNewId
-                ? StoredKeys.areEqual(types, allColumns, keys, row, stored, id)
-                : StoredKeys.areEqual(types, allColumns, keys, row, keys, table.getNewRows()[id - firstNewId]));
+        table.reinsertAll(
+                words.getHashes(),
+                keys.rowCount(),
+                ids,
+                (row, id) -> id < firstNewId
+                        ? StoredKeys.areEqual(types, allColumns, keys, row, stored, id)
+                        : StoredKeys.areEqual(types, allColumns, keys, row, keys, table.getNewRows()[id - firstNewId]));
         storedKeys.append(words, table.getNewRows(), table.getNewCount());
     }
 
@@ -125,7 +129,14 @@ final class HashedGroupIndex {
             return true;
         }
         int count = selectMatches(ids, matchedCount, firstNewId, false);
-        comparator.compareColumns(columns, keys, comparedRows, compactor.selectUncodedColumns(storedValues.build()), candidateIds, count, differences);
+        comparator.compareColumns(
+                columns,
+                keys,
+                comparedRows,
+                compactor.selectUncodedColumns(storedValues.build()),
+                candidateIds,
+                count,
+                differences);
         // The values of the new groups are only in the batch.
         count = selectMatches(ids, matchedCount, firstNewId, true);
         for (int i = 0; i < count; i++) {

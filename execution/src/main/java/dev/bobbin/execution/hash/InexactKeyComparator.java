@@ -24,13 +24,22 @@ final class InexactKeyComparator {
     }
 
     /** Makes {@code differences[i]} non-zero if row {@code rows[i]} of {@code keys} differs from row {@code candidateRows[i]} of {@code candidates}. */
-    void compareColumns(BitSet columns, Batch keys, int[] rows, Batch candidates, int[] candidateRows, int count, long[] differences) {
+    void compareColumns(
+            BitSet columns,
+            Batch keys,
+            int[] rows,
+            Batch candidates,
+            int[] candidateRows,
+            int count,
+            long[] differences) {
         for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
             compareValues(
                     types.get(column),
                     keyFlattener.flatten(keys.getColumn(column)),
                     rows,
-                    candidateGatherer.gather(candidates.getColumn(column), candidateRows, count).flatten(),
+                    candidateGatherer
+                            .gather(candidates.getColumn(column), candidateRows, count)
+                            .flatten(),
                     differences);
         }
     }

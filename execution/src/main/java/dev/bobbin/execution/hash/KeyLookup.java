@@ -3,10 +3,6 @@ package dev.bobbin.execution.hash;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
-import dev.bobbin.core.vector.BytesVector;
-import dev.bobbin.core.vector.FlatVector;
-import dev.bobbin.core.vector.ValueOrder;
-import dev.bobbin.core.vector.VectorGatherer;
 import java.util.BitSet;
 import java.util.List;
 

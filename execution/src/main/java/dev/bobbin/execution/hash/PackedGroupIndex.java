@@ -8,7 +8,6 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -171,8 +170,12 @@ final class PackedGroupIndex {
         long[] groupKeys = wideKeys;
         storeNewKeys(idTable, groupKeys);
         if (keyBitCount > idTable.getTagBitCount() && !verifyKeys(groupKeys, rowCount, ids)) {
-            idTable.reinsertAll(hashes, rowCount, ids, (row, id) ->
-                    packedKeys[row] == (id < groupCount ? groupKeys[id] : packedKeys[idTable.getNewRows()[id - groupCount]]));
+            idTable.reinsertAll(
+                    hashes,
+                    rowCount,
+                    ids,
+                    (row, id) -> packedKeys[row]
+                            == (id < groupCount ? groupKeys[id] : packedKeys[idTable.getNewRows()[id - groupCount]]));
             storeNewKeys(idTable, groupKeys);
         }
         return idTable.getNewCount();

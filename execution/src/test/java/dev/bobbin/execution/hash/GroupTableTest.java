@@ -66,7 +66,10 @@ class GroupTableTest {
     @Test
     void separatesKeysWithEqualHashes() {
         long[] first = new Random(1).longs(300).toArray();
-        long[] second = Arrays.stream(first).map(value -> value * KeyWords.MULTIPLIER).map(product -> product ^ (product >>> 32)).toArray();
+        long[] second = Arrays.stream(first)
+                .map(value -> value * KeyWords.MULTIPLIER)
+                .map(product -> product ^ (product >>> 32))
+                .toArray();
         Batch keys = new Batch(300, new LongVector(300, first, null), new LongVector(300, second, null));
         KeyWords words = new KeyWords(TWO_BIGINTS);
         words.load(keys);
@@ -86,34 +89,43 @@ class GroupTableTest {
                 .filter(key -> key > 0 && key < span);
         long[] keys = LongStream.concat(LongStream.of(0, span), collidingKeys).toArray();
 
-        assertNumbersByFirstOccurrence(List.of(SimpleType.BIGINT), new Batch(keys.length, new LongVector(keys.length, keys, null)));
+        assertNumbersByFirstOccurrence(
+                List.of(SimpleType.BIGINT), new Batch(keys.length, new LongVector(keys.length, keys, null)));
     }
 
     /** One text column outgrows its dictionary early, one late and one never. Some values are too long for their words. */
     @Test
     void keepsIdsWhenTextColumnsOutgrowTheirDictionaries() {
         int keyCount = 6000;
-        long[] numbers = IntStream.range(0, keyCount).mapToLong(row -> row % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE).toArray();
+        long[] numbers = IntStream.range(0, keyCount)
+                .mapToLong(row -> row % 2 == 0 ? Long.MIN_VALUE : Long.MAX_VALUE)
+                .toArray();
         Batch keys = new Batch(keyCount, new LongVector(keyCount, numbers, null));
         for (int runLength : new int[] {4, 500, 2}) {
-            keys = keys.appendColumns(Vector.of(VarcharType.VARCHAR, IntStream.range(0, keyCount)
-                    .map(row -> row / runLength)
-                    .mapToObj(index -> index == 3 ? Value.NULL : Value.of("x".repeat(index % 20) + index))
-                    .toList()));
+            keys = keys.appendColumns(Vector.of(
+                    VarcharType.VARCHAR,
+                    IntStream.range(0, keyCount)
+                            .map(row -> row / runLength)
+                            .mapToObj(index -> index == 3 ? Value.NULL : Value.of("x".repeat(index % 20) + index))
+                            .toList()));
         }
 
-        assertNumbersByFirstOccurrence(List.of(SimpleType.BIGINT, VarcharType.VARCHAR, VarcharType.VARCHAR, VarcharType.VARCHAR), keys);
+        assertNumbersByFirstOccurrence(
+                List.of(SimpleType.BIGINT, VarcharType.VARCHAR, VarcharType.VARCHAR, VarcharType.VARCHAR), keys);
     }
 
     /** Adds {@code distinctKeys} in order, mixed with repetitions of earlier keys, before and after the table is cleared. */
     private static void assertNumbersByFirstOccurrence(List<Type> types, Batch distinctKeys) {
         Random random = new Random(1);
-        int[] expected = IntStream.range(0, 2 * distinctKeys.rowCount()).map(row -> row % 2 == 0 ? row / 2 : random.nextInt(row / 2 + 1)).toArray();
+        int[] expected = IntStream.range(0, 2 * distinctKeys.rowCount())
+                .map(row -> row % 2 == 0 ? row / 2 : random.nextInt(row / 2 + 1))
+                .toArray();
         GroupTable table = new GroupTable(types, 1 << 20);
         for (int pass = 0; pass < 2; pass++) {
             for (int offset = 0; offset < expected.length; offset += 100) {
                 int[] rows = Arrays.copyOfRange(expected, offset, Math.min(offset + 100, expected.length));
-                assertThat(getIds(table, distinctKeys.gather(rows, rows.length))).isEqualTo(rows);
+                assertThat(getIds(table, distinctKeys.gather(rows, rows.length)))
+                        .isEqualTo(rows);
             }
             assertThat(table.getGroupCount()).isEqualTo(distinctKeys.rowCount());
             table.clear();

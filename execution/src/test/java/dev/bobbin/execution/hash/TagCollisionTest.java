@@ -48,7 +48,8 @@ class TagCollisionTest {
             for (int row = 0; row < BATCH_ROW_COUNT; row++) {
                 boolean isNew = expectedIds.putIfAbsent(tags[offset + row], expectedIds.size()) == null;
                 assertThat(ids[row]).isEqualTo(expectedIds.get(tags[offset + row]));
-                assertThat(isNew ? table.getNewRows()[newCount++] : table.getMatchedRows()[row - newCount]).isEqualTo(row);
+                assertThat(isNew ? table.getNewRows()[newCount++] : table.getMatchedRows()[row - newCount])
+                        .isEqualTo(row);
             }
             assertThat(table.getNewCount()).isEqualTo(newCount);
         }
@@ -63,8 +64,14 @@ class TagCollisionTest {
         for (int offset = 0; offset < keys.length; offset += BATCH_ROW_COUNT) {
             int[] batch = Arrays.copyOfRange(keys, offset, offset + BATCH_ROW_COUNT);
             table.insertAll(getHashes(offset), BATCH_ROW_COUNT, ids);
-            table.reinsertAll(getHashes(offset), BATCH_ROW_COUNT, ids, (row, id) ->
-                batch[row] == (id < keysById.size() ? keysById.get(id) : batch[table.getNewRows()[id - keysById.size()]]));
+            table.reinsertAll(
+                    getHashes(offset),
+                    BATCH_ROW_COUNT,
+                    ids,
+                    (row, id) -> batch[row]
+                            == (id < keysById.size()
+                                    ? keysById.get(id)
+                                    : batch[table.getNewRows()[id - keysById.size()]]));
             Arrays.stream(table.getNewRows(), 0, table.getNewCount()).forEach(row -> keysById.add(batch[row]));
 
             for (int row = 0; row < BATCH_ROW_COUNT; row++) {
@@ -75,6 +82,8 @@ class TagCollisionTest {
     }
 
     private long[] getHashes(int offset) {
-        return Arrays.stream(tags, offset, offset + BATCH_ROW_COUNT).mapToLong(ValueHasher::hashLong).toArray();
+        return Arrays.stream(tags, offset, offset + BATCH_ROW_COUNT)
+                .mapToLong(ValueHasher::hashLong)
+                .toArray();
     }
 }

@@ -1,0 +1,61 @@
+# Group tables
+
+Aggregation was 34% of a worker's profile over the suites `tuning` and `overnight` at scale 3. The goal was to halve it, and
+it was missed. All figures are from one worker with 4 threads on a busy machine (load 40 to 90 on 32 cores), where the same code
+varied by 25% between runs. Nanoseconds are thread CPU time for each input row, measured around each batch.
+
+| Part of aggregation before | Share |
+|---|---|
+| Finding group IDs, also for the pairs of DISTINCT calls | 57% |
+| Updating states | 18% |
+| Copying rows to the operator's partitions and back | 15% |
+| Growing tables, which is part of the first row | 2% |
+
+Half of the time was in partial aggregations, whose tables exceed the cache.
+
+## What each change gained
+
+"Ratio" is the profile's samples in aggregation, without the partition copy, divided by all other samples. It cancels most of
+the load. Each figure is from one run, and each row includes the rows above it.
+
+| Change | Ratio | Where it acts |
+|---|---|---|
+| None | 0.398 | |
+| One pass inserts by tag, and keys are verified afterwards (`GroupIdTable`) | 0.357 | All hashed keys |
+| Text columns with few values share one word (`KeyCompactor`) | 0.335 | Both changes: a sparse number and two codes, 81 to 42-53 ns with 360,000 groups, and 36 to 16-19 ns with 5,000 |
+| A loop of loads before the update of sums and extremes | | Three calls with 180,000 groups: 37-50 to 29 ns |
+| A constant filter is evaluated once for each batch | | 1.5% of aggregation's samples before; not measured apart |
+
+The earlier table looked a batch up in rounds, verified it, and then probed again for each missing row, with a virtual call to
+compare keys. Most rows of an expensive aggregation are missing ones. Inserting by tag alone needs collisions to be rare. With 32-bit
+tags and 360,000 groups, one batch in six would have one. A tag now has every bit that the ID leaves free, 44 in that table, which
+makes it one batch in 24,000. Such a batch is removed and inserted again with comparisons. Packed keys of up to that many bits
+need no verification. Group IDs still follow first occurrence.
+
+## What failed
+
+- **A branch between new and known keys**, in a microbenchmark with skewed keys: 10.1 ns against 7.5 without the branch where most
+  keys are new, and 5.2 against 5.3 where few are.
+- **Prefetching 128 rows at a time**, so that the lines stay in the level 1 cache: 8.9 against 9.4 ns for whole batches, at 2^20 slots.
+  That is within the noise. No prefetching took 16.1 ns. At 2^15 slots prefetching costs 0.5 ns.
+- **Wrong guess:** a microbenchmark showed no gain from prefetching states, 23.7 against 24.7 ns with the lookup. Its keys seldom
+  repeated within a batch. With one hot key, or with near repetitions, it showed 25.1 against 29.0. The likely cause is that the
+  processor then holds each load until earlier stores are done.
+- **A learned size limit for partial tables** ended segments at the least size that had reduced within 10% of the full size. It shrank one
+  table from 61,000 to 13,000 groups, for 4% more shuffled rows and no gain beyond the noise. The commits are "Limit partial aggregation
+  tables to the size that reduces as well" and "Remove the learned size limit of partial aggregation".
+- **Flushing unless a doubling gains 15%** in place of 3%, with that limit, took the partial step of `account_dwell_rollup` from 77 to 28 ns, and the
+  query from 4.5 to 3.9 CPU seconds. It shuffled 32% more rows. That is cheap over loopback and not on a network, so it was not kept.
+
+## Distance to the roofline
+
+The bare insertion loop takes 5 to 10 ns a row in the cache on this machine, and 9 to 17 ns at 2^20 slots. Final aggregations now
+find an ID in 12 to 22 ns, and partial ones in 27 to 53 ns: about 2 and 3 times the loop. A sum takes 2 ns in the cache, and about 10 ns in a
+large partial table.
+
+These were not built:
+
+- Keys and states in one row would replace one miss for each call by one for all. Every accumulator owns its arrays, so it changes them all.
+- Keys inside the slots would save a miss for a known key, but make the table several times larger, and most rows here are new keys.
+- Sizing tables from the exchange's counts can gain at most the 2% above, since partitions already reuse one table.
+- Taking the exchange's partitions as the operator's can gain at most the 15% above. It needs an exchange reader that returns rows in partition order.
