@@ -183,6 +183,21 @@ class SpoolCapacityTest {
         assertThat(cluster.clients).allMatch(client -> client.failure == null);
     }
 
+    /** Each query needs half of the spool, but its first tasks project almost nothing. */
+    @Test
+    @ExpectedFailure("late-output-fills-spool")
+    void queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn() {
+        options.outputScale = taskIndex -> taskIndex < 150 ? 1 : 1000;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        for (int count = 0; count < 3; count++) {
+            cluster.submit(QuerySpec.of(StageSpec.of(0, 300, List.of(), 1000), StageSpec.of(1, 1, List.of(0), 10)));
+        }
+
+        cluster.clients.forEach(cluster::runUntilDone);
+
+        assertThat(cluster.clients).allMatch(client -> client.failure == null);
+    }
+
     /** Task output may take 95% of each node, and the query needs 93%. */
     @ParameterizedTest
     @CsvSource({"3, 3, 100", "4, 3, 100", "3, 2, 100", "6, 3, 100", "3, 3, 180", "4, 2, 250"})
