@@ -14,6 +14,9 @@ wasted on a restart. Random replacements in `MachineChurnTest` found two mistake
 A further seed recomputed tasks, apparently because simulated readers ignored relocated inputs, which real ones use. The leader still takes a
 read at outdated locations as evidence against the object, so it sends the new locations before it permits a stop.
 
+With failovers between the notices, 67 of 120 seeds still used retries, since a new leader knows neither an adopted attempt's nodes nor
+earlier notices. The failed write of an earlier term's attempt now uses no retry, and none of 80 seeds does.
+
 ## Placing retries
 
 "The oldest worker" was our first idea. It is the worst choice when a fleet is replaced in turn, so `RetryPlacement` avoids uptimes near the

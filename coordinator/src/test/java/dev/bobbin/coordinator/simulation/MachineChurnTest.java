@@ -60,6 +60,21 @@ class MachineChurnTest {
     }
 
     @Test
+    void noticesToTheSpoolNodesOfAnAdoptedAttemptCostNoRetry() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
+        cluster.events.runFor(5000);
+        cluster.log.getLeader().crash(true);
+        for (SimulatedSpoolNode node : List.copyOf(cluster.spoolNodes)) {
+            node.terminate(NOTICE_MILLIS);
+            awaitStop(node);
+            cluster.addSpoolNode(node.rack);
+        }
+
+        assertFinishesWithoutRetryOrRecomputation(cluster, client);
+    }
+
+    @Test
     void stoppingWorkerFinishesShortAttemptsAndDoesNotWaitForLongOnes() {
         options.workerCount = 2;
         SimulatedCluster cluster = SimulatedCluster.start(options);

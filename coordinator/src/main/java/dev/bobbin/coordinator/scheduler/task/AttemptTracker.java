@@ -266,6 +266,10 @@ final class AttemptTracker {
 
     /** Returns false if the spool accepts no writes, or if termination notices explain the failure. A write with a spare node survives one. */
     private boolean couldWrite(AttemptRun attempt) {
+        // This leader knows neither the nodes that an earlier one assigned, nor the notices that it received.
+        if (attempt.getId().term() < context.getTerm()) {
+            return false;
+        }
         List<SpoolEndpoint> candidates = attempt.getAssignment().spoolNodes();
         long stoppedCount = spool.getNodes().countStoppedSince(candidates, attempt.getAssignmentMillis());
         int toleratedCount = candidates.size() > ClusterState.REPLICA_COUNT ? 1 : 0;
