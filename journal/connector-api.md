@@ -42,7 +42,7 @@ Releasing the CPU permit gained nothing for these single queries, and the remote
 ## Not solved
 
 - A files catalog lists the whole table and reads every footer in `findTable`, and Iceberg reads all manifests for its row count. Both
-  happen before the listing that a `LIMIT` or a cancel can end.
+  happen before the listing that a `LIMIT` or a cancel can end. [A later change](planning-large-tables.md) addresses this.
 - Tasks start only after the listing, since the log seals all splits at once. A `LIMIT` above a remaining filter lists every split.
 - `SavedRows` go through the log, which suits only small tables.
 - No connector needs aggregates yet, so the planner does not offer them.

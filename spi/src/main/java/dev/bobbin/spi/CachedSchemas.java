@@ -1,6 +1,7 @@
 package dev.bobbin.spi;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
@@ -19,7 +20,9 @@ public final class CachedSchemas {
         try {
             return ScopedValue.where(IS_USED, isUsed).call(planning::get);
         } catch (BobbinException e) {
-            if (!isUsed.get() || e.getFailure().retryable()) {
+            if (!isUsed.get()
+                    || e.getFailure().retryable()
+                    || e.getFailure().hasCode(StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES)) {
                 throw e;
             }
             return planning.get();

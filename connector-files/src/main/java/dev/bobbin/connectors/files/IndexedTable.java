@@ -10,6 +10,7 @@ import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.node.Pushdown;
+import dev.bobbin.spi.ColumnBounds;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.FilterResult;
@@ -154,6 +155,11 @@ final class IndexedTable implements TableContents {
     @Override
     public ColumnStatistics getColumnStatistics(Column column) {
         return wholeTable.get().getColumnStatistics(column);
+    }
+
+    @Override
+    public Optional<ColumnBounds> findColumnBounds(Column column) {
+        return wholeTable.get().findColumnBounds(column);
     }
 
     @Override

@@ -34,6 +34,10 @@ final class ParquetFormat implements TableFormat {
 
     /** A data file with the metadata that its reader needs. */
     record ParquetFile(FileEntry entry, PartitionPath partition, ParquetFooter footer) {
+        long estimateHeapBytes() {
+            return TableLoader.BYTES_PER_FILE + (long) FooterCache.estimateSizeBytes(footer);
+        }
+
         /** A column comes from the file if it has one of that name, and otherwise from its path. */
         List<ColumnBinding> bindColumns(List<Column> columns) {
             return columns.stream()
@@ -63,13 +67,7 @@ final class ParquetFormat implements TableFormat {
             TableDeclaration declaration,
             List<FileEntry> files,
             UnreadableFiles unreadableFiles) {
-        List<ParquetFile> parquetFiles = unreadableFiles.loadReadable(
-                files,
-                RoutingStorage.getReadLatency(directory.location()) == ReadLatency.NETWORK
-                        ? MAX_CONCURRENT_FOOTER_REQUESTS
-                        : ParallelLoader.MAX_CONCURRENT_READS,
-                entry -> new ParquetFile(
-                        entry, directory.getPartition(entry), footers.getRetainedFooter(storage, entry)));
+        List<ParquetFile> parquetFiles = loadFooters(directory, files, unreadableFiles);
         unreadableFiles.requireReadableFile(files.size());
         SchemaUnion schema = new SchemaUnion(declaration);
         Set<String> inspectedColumns = Sets.difference(
@@ -95,6 +93,21 @@ final class ParquetFormat implements TableFormat {
                 SchemaSources.selectFrom(parquetFiles, emptyLeaves, inspectedColumns),
                 tableFiles,
                 unreadableFiles);
+    }
+
+    private List<ParquetFile> loadFooters(
+            TableDirectory directory, List<FileEntry> files, UnreadableFiles unreadableFiles) {
+        int concurrency = RoutingStorage.getReadLatency(directory.location()) == ReadLatency.NETWORK
+                ? MAX_CONCURRENT_FOOTER_REQUESTS
+                : ParallelLoader.MAX_CONCURRENT_READS;
+        try (FooterReservation reservation = new FooterReservation()) {
+            return unreadableFiles.loadReadable(files, concurrency, entry -> {
+                ParquetFile file = new ParquetFile(
+                        entry, directory.getPartition(entry), footers.getRetainedFooter(storage, entry));
+                reservation.reserveBytes(file.estimateHeapBytes(), directory.location());
+                return file;
+            });
+        }
     }
 
     /** Returns the columns that some file lacks, or has with another type. */

@@ -169,6 +169,10 @@ final class ParquetTable extends CountedTable implements TableContents {
         return directory.getPartition(entry);
     }
 
+    long estimateHeapBytes() {
+        return files.stream().mapToLong(ParquetFile::estimateHeapBytes).sum();
+    }
+
     SchemaSources getSchemaSources() {
         return sources;
     }

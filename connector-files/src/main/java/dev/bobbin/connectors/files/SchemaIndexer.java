@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.files;
 
+import com.google.common.collect.Lists;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.filesystem.DirectoryFilter;
 import dev.bobbin.filesystem.FileEntry;
@@ -16,12 +17,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens tables, the large Parquet ones through a {@link SchemaIndex}, and keeps those indexes current. It is thread-safe. */
 final class SchemaIndexer {
     private static final Logger LOG = LoggerFactory.getLogger(SchemaIndexer.class);
+
+    /** The footers from which the heap of a chunk is estimated. */
+    private static final int MIN_SAMPLED_FILE_COUNT = 16;
 
     private final TableLoader loader;
     private final SchemaIndexSettings settings;
@@ -98,7 +103,7 @@ final class SchemaIndexer {
         }
         SchemaSources sources = index.sources();
         Set<Long> digests = new HashSet<>(index.blockDigests());
-        List<List<FileEntry>> chunk = selectChunk(blocks, sources, digests);
+        List<List<FileEntry>> chunk = selectChunk(path, declaration, blocks, sources, digests);
         while (!chunk.isEmpty()) {
             SchemaIndex partial = new SchemaIndex(location, 0, declaration, sources, List.copyOf(digests));
             if (index.listedEpochMillis() == 0 && !digests.isEmpty()) {
@@ -117,7 +122,7 @@ final class SchemaIndexer {
             }
             sources = table.getSchemaSources();
             digests.addAll(digestBlocks(chunk, sources));
-            chunk = selectChunk(blocks, sources, digests);
+            chunk = selectChunk(path, declaration, blocks, sources, digests);
         }
         if (sources.files().isEmpty()) {
             return Optional.empty();
@@ -138,11 +143,28 @@ final class SchemaIndexer {
     }
 
     /** Spreads a chunk over all pending blocks, so that the first one finds most of the varying columns. */
-    private List<List<FileEntry>> selectChunk(List<List<FileEntry>> blocks, SchemaSources sources, Set<Long> digests) {
+    private List<List<FileEntry>> selectChunk(
+            TablePath path,
+            @Nullable FileEntry declaration,
+            List<List<FileEntry>> blocks,
+            SchemaSources sources,
+            Set<Long> digests) {
         List<List<FileEntry>> pending = blocks.stream()
                 .filter(block -> !digests.contains(SchemaIndex.digestBlock(block, sources)))
                 .toList();
-        int stride = Math.ceilDiv(pending.stream().mapToInt(List::size).sum(), settings.chunkFileCount());
+        int fileCount = pending.stream().mapToInt(List::size).sum();
+        int chunkFileCount = settings.chunkFileCount();
+        if (pending.size() > MIN_SAMPLED_FILE_COUNT) {
+            List<FileEntry> sample = Lists.transform(
+                    Lists.partition(pending, pending.size() / MIN_SAMPLED_FILE_COUNT),
+                    group -> group.getFirst().getFirst());
+            long sampleBytes = loader.loadChunk(path, declaration == null ? List.of() : List.of(declaration), sample)
+                    .orElseThrow()
+                    .estimateHeapBytes();
+            chunkFileCount =
+                    Math.clamp(FooterReservation.LIMIT_BYTES / 2 * sample.size() / sampleBytes, 1, chunkFileCount);
+        }
+        int stride = Math.ceilDiv(fileCount, chunkFileCount);
         return IntStream.range(0, pending.size())
                 .filter(index -> index % stride == 0 || index == pending.size() - 1)
                 .mapToObj(pending::get)

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.files;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.vector.BatchSource;
@@ -33,10 +34,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns listings into tables, and keeps their schemas, samples and statistics for as long as a listing stays the same. It is thread-safe. */
 final class TableLoader {
-    private static final int MAX_CACHED_FILE_COUNT = 500_000;
+    /** The heap of a file's entry and partition values. */
+    static final int BYTES_PER_FILE = 1024;
 
-    /** The cache weight of a table's samples, where one file has weight 1. */
-    private static final int TABLE_WEIGHT = 2000;
+    private static final int MAX_CACHED_KILOBYTES =
+            Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 4 / 1024);
+
+    /** Bounds the heap of the samples, which are not weighed. */
+    private static final int MAX_CACHED_TABLE_COUNT = 250;
 
     /**
      * @param directory relative to the root
@@ -49,7 +54,13 @@ final class TableLoader {
             boolean hasHiddenPath,
             @Nullable String listingHostId) {}
 
-    record ListedTable(List<FileEntry> files, TableHandle handle, TableContents contents) {}
+    record ListedTable(List<FileEntry> files, TableHandle handle, TableContents contents) {
+        long estimateHeapBytes() {
+            return contents instanceof ParquetTable table
+                    ? table.estimateHeapBytes()
+                    : (long) BYTES_PER_FILE * files.size();
+        }
+    }
 
     /** @param subset null for the whole table, of which only the latest version is cached */
     private record CacheKey(TablePath path, @Nullable List<FileEntry> subset) {}
@@ -62,9 +73,9 @@ final class TableLoader {
     private final ContentHashes hashes;
     private final ParquetFormat parquet;
     private final Cache<CacheKey, ListedTable> tables = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_FILE_COUNT)
-            .weigher((CacheKey _, ListedTable table) ->
-                    TABLE_WEIGHT + table.files().size())
+            .maximumWeight(MAX_CACHED_KILOBYTES)
+            .weigher((CacheKey _, ListedTable table) -> Ints.saturatedCast(
+                    MAX_CACHED_KILOBYTES / MAX_CACHED_TABLE_COUNT + table.estimateHeapBytes() / 1024))
             .build();
 
     TableLoader(String name, FileStorage storage, String root, FooterCache footers, @Nullable Boolean isShared) {

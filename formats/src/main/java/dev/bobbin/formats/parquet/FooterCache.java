@@ -55,7 +55,7 @@ public final class FooterCache {
         }
     }
 
-    private static int estimateSizeBytes(ParquetFooter footer) {
+    public static int estimateSizeBytes(ParquetFooter footer) {
         long chunkCount = footer.rowGroups().stream()
                 .mapToLong(group -> group.chunks().size())
                 .sum();

@@ -1,0 +1,38 @@
+package dev.bobbin.connectors.files;
+
+import dev.bobbin.core.config.Units;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The estimated heap of the footers that one load of a table has read. The running loads of a process share one limit. It is thread-safe. */
+final class FooterReservation implements AutoCloseable {
+    static final long LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+    private static final AtomicLong TOTAL_BYTES = new AtomicLong();
+
+    private long reservedBytes;
+    private boolean isClosed;
+
+    /** Does nothing after {@link #close}, since the requests of a canceled load may complete later. */
+    synchronized void reserveBytes(long sizeBytes, String location) {
+        if (isClosed) {
+            return;
+        }
+        reservedBytes += sizeBytes;
+        // A small load never fails for the sake of a large one.
+        if (TOTAL_BYTES.addAndGet(sizeBytes) > LIMIT_BYTES && reservedBytes > LIMIT_BYTES / 16) {
+            throw new BobbinException(
+                    StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                    "The footers of %s and of the other tables being loaded exceed %s, a third of the coordinator's heap. Filter on partition columns, merge small files or raise the heap"
+                            .formatted(location, Units.formatSize(LIMIT_BYTES)));
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        isClosed = true;
+        TOTAL_BYTES.addAndGet(-reservedBytes);
+        reservedBytes = 0;
+    }
+}

@@ -1,0 +1,25 @@
+package dev.bobbin.connectors.files;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+class FooterReservationTest {
+    @Test
+    void onlyTheLargeLoadFailsAndItsBytesAreReleased() {
+        FooterReservation large = new FooterReservation();
+        try (large;
+                FooterReservation small = new FooterReservation()) {
+            assertThatThrownBy(() -> large.reserveBytes(FooterReservation.LIMIT_BYTES + 1, "/large"))
+                    .hasMessageContaining("/large");
+            assertThatCode(() -> small.reserveBytes(1024, "/small")).doesNotThrowAnyException();
+        }
+        large.reserveBytes(FooterReservation.LIMIT_BYTES, "/large");
+
+        try (FooterReservation next = new FooterReservation()) {
+            assertThatCode(() -> next.reserveBytes(FooterReservation.LIMIT_BYTES / 2, "/next"))
+                    .doesNotThrowAnyException();
+        }
+    }
+}

@@ -1,0 +1,60 @@
+# Planning tables of many files
+
+## Problem
+
+A query on a Parquet directory listed the whole table page by page and read every footer, 32 at a time, before any pruning. With 30 ms to
+the first byte, 100,000 files exceeded the planning timeout of 60 s. Concurrent queries each read the footers, a canceled one went on
+reading, and a job held its planning slot while it waited. Iceberg read all manifests of each new snapshot for its estimates.
+
+A directory's columns depend on all of its files, and a store cannot say what has changed without a complete listing. So no design both
+lists one partition and knows the current schema of the others.
+
+## Decisions
+
+Only the option with virtual threads was built. The others were judged from the code.
+
+| Decision | Rejected option, and why |
+|---|---|
+| The index names the first file of each combination of schema, empty leaves and partition types. The usual code derives the columns from those. | Stored types: a second implementation of widening, conflicts and all-NULL columns, which could not tell when a type's source is gone. |
+| Each query lists its own directories, and checks that their files leave the columns unchanged. Otherwise it is planned again after a complete listing. | A cached listing: stale rows. An error for the user: the first query after each schema change would fail. |
+| A schema may be 10 minutes old, and only from 10,000 files. | No age limit: `SELECT *` on old partitions might never show a new column. |
+| The index has a digest for each block of about 256 files, with boundaries that depend on the names. | A digest for each directory: a flat table would be one block. |
+| Indexes are files in a configured directory. | The table's bucket, which may be read-only; the log, whose format would then depend on a connector's. The price is a key that deployments must set. |
+| A listing whose first page is truncated is divided by subdirectory. | Key ranges with `StartAfter`: each range overshoots by a page, and a server with another key order would lose files. |
+| Queries share a load through a lock, and it runs on the holder's thread. | A shared future, which needs a count of its waiters to be canceled. |
+| A slot's thread polls each millisecond whether its job waits. | Releasing at once: each call of a local catalog would queue again. |
+| A large Iceberg snapshot selects manifests from its manifest list, and its statistics describe the selection. | Statistics from a sample of manifests, which would miss the bounds of the newest partitions. |
+| Listings and footers load on platform threads. | Virtual threads, the first design. While 64 of them parsed a listing of 1,000,000 files on 4 cores, the HTTP server answered no probe for 5 s, and the leader handed over five times. The same listing on platform threads caused no handover. |
+
+## Measurements
+
+All nodes, the client and the store (30 ms to the first byte) shared 4 cores of a busy machine, in some runs with a build. There was one
+worker. The files have 4 columns and 20 to 20,000 rows. Counts and sums were checked against the generator's, and a `LIMIT` by its row count.
+The new build also has the scan's changes of the same day, and the gains were not measured one by one.
+
+| Side by side, heaps of 1 GB | Before | After |
+|---|---|---|
+| Queries a second on one of 60 partitions on the store, 32 clients, three alternating runs | 39, 39, 40 | 98, 95, 112 |
+| The same on local files | 139, 158, 161 | 146, 155, 183 |
+| 16 cold clients on 9,000 files, one run | 19.8 s, 69,738 GET, 176 LIST | 5.9 s, 9,000 GET, 1,504 LIST |
+
+| New build only, single runs | Seconds | LIST | GET |
+|---|---|---|---|
+| First query ever on 100,000 files, bound by the 4 cores | 25, 27, 35, 47 | 504 | 100,500 |
+| First query ever on 1,000,000 files, heap of 1 GB, on virtual threads | 111 until a timeout, then 337 | | |
+| `LIMIT 10` of them: first query after a restart; after a killed leader; warm | 0.84; 0.70; 0.32 | 5 | 1 to 3 |
+| `count(*)` of an unread partition of 500 files, which is only planning: before and after a failover | 0.75; 0.70 | 5 | 500 |
+| Sum over such a partition, which adds the scan of its files | 4.2, 4.2, 4.5 | 5 | 1,500 |
+| `DESCRIBE`, which lists all 1,000,000 files | 21, 29 | 2,005 | 0 |
+| Iceberg, sum over one day (130 files) of 11,700 files in 90 manifests, cold | 2.1 | 2 | 295 |
+
+The store got no request between 0.3 and 1.3 s after a planning timeout.
+
+## Not solved
+
+- A full scan still reads and holds every footer on the coordinator, and tasks start after the last split is logged. One of 1,000,000 files
+  could not be planned in 100 s with a heap of 1 GB. It needs splits by byte range, statistics in the index and a compact list in the log.
+- A directory without subdirectories is listed serially. A divided listing takes a request for each subdirectory, ten times as many above.
+- Removing a file that the index names, as a retention job does with the oldest partition, rereads all footers that are not cached.
+- Files that store their partition column, and CSV and JSON tables, are always listed whole.
+- A short query on a store reaches about 60% of the local rate; it still sends three concurrent listings.
