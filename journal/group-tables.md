@@ -13,6 +13,17 @@ varied by 25% between runs. Nanoseconds are thread CPU time for each input row, 
 
 Half of the time was in partial aggregations, whose tables exceed the cache.
 
+## Result
+
+Version 0.3.0 ran the 13 queries with and without these changes, alternately and warm, under a profiler. The rows were the same, also
+with a worker of 512 MB. Aggregation lost a fifth of its time. Wall time was not measured.
+
+| | Before | After |
+|---|---|---|
+| Samples in aggregation | 1,439, 1,415, 1,357 | 1,106, 1,135, 1,084 |
+| Other samples | 2,888, 2,926, 2,650 | 2,742, 2,899, 2,625 |
+| Worker CPU seconds, without the compiler | 34.0, 33.1, 31.3 | 31.4, 31.5, 30.2 |
+
 ## What each change gained
 
 "Ratio" is the profile's samples in aggregation, without the partition copy, divided by all other samples. It cancels most of
