@@ -18,6 +18,7 @@ import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -62,6 +63,23 @@ class RemoteParquetTest {
                 .sum();
         assertThat(getFetchedBytes())
                 .isBetween(keyBytes, keyBytes + footer.rowGroups().get(4).getSizeBytes());
+    }
+
+    /** The long text divides each batch into several ranges. */
+    @Test
+    void aLookupWithManyMatchesReturnsAllOfTheirRows() throws IOException, SQLException {
+        writeFile(
+                "SELECT (hash(i) %% 600)::bigint AS key, i, text FROM (%s) WHERE i < 20480".formatted(ROWS),
+                "ROW_GROUP_SIZE 10240");
+        List<List<Value>> actual = lookUpRows(0, Value.of(7));
+        List<Column> columns = footer.getColumns(new FileEntry("", 0, ""), new BitSet());
+        assertThat(footer.rowGroups())
+                .allMatch(group -> group.chunks().getFirst().sizeBytes() >= group.rowCount());
+        assertThat(actual)
+                .hasSizeGreaterThan(10)
+                .isEqualTo(DuckDb.readParquet(root.resolve("bucket/file.parquet"), columns).stream()
+                        .filter(row -> row.getFirst().equals(Value.of(7)))
+                        .toList());
     }
 
     private void writeFile(String query, String options) throws IOException {
