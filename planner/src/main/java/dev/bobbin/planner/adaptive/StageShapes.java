@@ -76,10 +76,24 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
     /** A stage with less work for each thread ends before a worker can start. */
     private static final double MIN_LONG_STAGE_THREAD_WORK = 20_000_000;
 
-    /** Four equal waves, of which the last is halved twice. A long stage gets them if it then has at most {@link #MAX_GROWTH_BLOCK_COUNT} blocks. */
-    private static final int GROWTH_WAVE_COUNT = GROWTH_FACTOR + 2;
+    /** A task of a long stage has at most one part in this many of a thread's share. It is a multiple of {@link #GROWTH_FACTOR}. */
+    private static final int LONG_EQUAL_WAVE_COUNT = 8;
 
-    private static final long MAX_GROWTH_BLOCK_COUNT = MAX_BLOCK_COUNT / 4;
+    /** About 30 s of one thread. */
+    private static final double MAX_TASK_WORK = 100_000_000;
+
+    /** {@link #MAX_TASK_WORK} asks for about this many tasks at most, since the work may be overestimated. */
+    private static final double MAX_TASK_COUNT_FOR_WORK = 16_384;
+
+    /** From this work for each thread, a stage's tail costs more than blocks below {@link #TARGET_BLOCK_BYTES} do. */
+    private static final double MIN_SMALL_BLOCK_THREAD_WORK = 8_000_000;
+
+    /** Such a stage gets further waves only while its mean block has this size. */
+    private static final double MIN_SMALL_BLOCK_BYTES = 2 * MIN_FRAME_BYTES;
+
+    /** It may have this many blocks of any size, as when it aggregates or filters nearly all rows. */
+    private static final double NEGLIGIBLE_BLOCK_COUNT = 1 << 20;
+
     private static final int MAX_GROWTH_PARTITION_COUNT = 1024;
     private static final double MIN_GROWTH_PARTITION_ROW_COUNT = 1_000_000;
 
@@ -120,7 +134,7 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
         double threadWork = Math.max(1, work / waveSize);
         double waveCount = threadWork < MIN_LONG_STAGE_THREAD_WORK
                 ? equalWaveCount
-                : GROWTH_FACTOR * Math.ceil(Math.max(equalWaveCount, 1 / (maxTaskFraction * waveSize)) / GROWTH_FACTOR);
+                : getLongEqualWaveCount(threadWork, waveSize, maxTaskFraction);
         return TaskWaves.taper(
                 waveSize,
                 (int) Math.min(waveCount, Math.sqrt(threadWork / budget.fixedWork())),
@@ -152,19 +166,31 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
             return MAX_TASK_COUNT;
         }
         double blockBudget = Math.min(MAX_BLOCK_COUNT, CostModel.estimateSavedBytes(output) / TARGET_BLOCK_BYTES);
-        boolean plansForGrowth = output.work() >= MIN_LONG_STAGE_THREAD_WORK * limits.width()
-                && (long) GROWTH_WAVE_COUNT * limits.width() * partitionCount <= MAX_GROWTH_BLOCK_COUNT;
-        int minWaveCount = plansForGrowth
-                ? GROWTH_WAVE_COUNT
-                : Math.clamp(
-                        MAX_EXTRA_WAVE_BLOCK_COUNT / partitionCount / limits.width(),
-                        MIN_BUDGETED_WAVE_COUNT,
-                        MIN_BUDGETED_WAVE_COUNT + 1);
+        int minWaveCount = Math.clamp(
+                MAX_EXTRA_WAVE_BLOCK_COUNT / partitionCount / limits.width(),
+                MIN_BUDGETED_WAVE_COUNT,
+                MIN_BUDGETED_WAVE_COUNT + 1);
         int waveCount = partitionCount <= PARTITIONS_PER_THREAD * limits.width()
                         || partitionCount <= 1 << toPartitionBits(getGrowthPartitionCount(output.rowCount()))
                 ? MAX_WAVE_COUNT
                 : Math.clamp((long) (blockBudget / partitionCount / limits.width()), minWaveCount, MAX_WAVE_COUNT);
-        return Math.max(MIN_TASK_BUDGET, waveCount * limits.width());
+        return Math.max(MIN_TASK_BUDGET, Math.max(waveCount, getLongWaveBudget(output, partitionCount)) * limits.width());
+    }
+
+    /** Returns the waves that a long stage needs, as far as its blocks allow, or 0 for a short one. */
+    private int getLongWaveBudget(Estimate output, int partitionCount) {
+        double threadWork = output.work() / limits.width();
+        double maxBlockCount = Math.min(MAX_EXTRA_WAVE_BLOCK_COUNT, CostModel.estimateSavedBytes(output) / MIN_SMALL_BLOCK_BYTES);
+        return threadWork < MIN_SMALL_BLOCK_THREAD_WORK
+                ? 0
+                : (int) Math.min(
+                        getLongEqualWaveCount(threadWork, limits.width(), 1) + TaskWaves.MIN_HALVING_COUNT,
+                        Math.max(NEGLIGIBLE_BLOCK_COUNT, maxBlockCount) / partitionCount / limits.width());
+    }
+
+    private static double getLongEqualWaveCount(double threadWork, int waveSize, double maxTaskFraction) {
+        double forWork = Math.min(threadWork / MAX_TASK_WORK, MAX_TASK_COUNT_FOR_WORK / waveSize);
+        return GROWTH_FACTOR * Math.ceil(Doubles.max(LONG_EQUAL_WAVE_COUNT, forWork, 1 / (maxTaskFraction * waveSize)) / GROWTH_FACTOR);
     }
 
     /** Returns the saved bytes that one task can hold in memory after decoding them. */

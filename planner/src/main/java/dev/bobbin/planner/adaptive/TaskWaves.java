@@ -16,7 +16,7 @@ record TaskWaves(int waveSize, List<Double> waveFractions) {
     /** Waves stop halving at this part of the input, unless that leaves fewer than two halvings. */
     private static final double LAST_WAVE_FRACTION = 1.0 / 16;
 
-    private static final int MIN_HALVING_COUNT = 2;
+    static final int MIN_HALVING_COUNT = 2;
 
     /**
      * The consecutive units {@code [start, end)} of an input.

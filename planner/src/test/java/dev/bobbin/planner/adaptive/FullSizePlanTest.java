@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.PriorityQueue;
 import org.junit.jupiter.api.Test;
@@ -86,6 +87,29 @@ class FullSizePlanTest {
         double ratio = sumBusiestThreadBytes(planStages(THREE_TABLE_JOIN, scale, 1, workerCount), threadCount)
                 / sumBusiestThreadBytes(planStages(THREE_TABLE_JOIN, scale, 1, 4 * workerCount), threadCount);
         assertThat(ratio).isLessThan(1.1);
+    }
+
+    /** A task has whole splits, so it can exceed an eighth slightly. */
+    @ParameterizedTest
+    @CsvSource({"18, 800", "108, 4800"})
+    void taskOfALongScanHasAboutAnEighthOfAThreadsShare(int workerCount, int scale) {
+        LongSummaryStatistics taskBytes = summarizeTaskBytes(planStages(THREE_TABLE_JOIN, scale, 1, workerCount).getFirst());
+
+        assertThat(taskBytes.getMax()).isLessThan(taskBytes.getSum() / workerCount / THREADS_PER_WORKER / 7);
+    }
+
+    @Test
+    void scanTasksOnASmallClusterDoNotGrowWithTheTable() {
+        String sql = "SELECT event_type, sum(dwell_minutes) FROM scan_events GROUP BY 1";
+        LongSummaryStatistics smaller = summarizeTaskBytes(planStages(sql, 10_000, 1, 8).getFirst());
+        LongSummaryStatistics larger = summarizeTaskBytes(planStages(sql, 100_000, 1, 8).getFirst());
+
+        // The table is 10 times as large. Wave counts are rounded, and a task has whole splits.
+        assertThat((double) larger.getMax() / smaller.getMax()).isLessThan(1.5);
+    }
+
+    private static LongSummaryStatistics summarizeTaskBytes(Stage stage) {
+        return stage.tasks().stream().mapToLong(TaskInputs::estimatedSizeBytes).summaryStatistics();
     }
 
     /** Gives the largest remaining task of each stage to the least loaded thread. */

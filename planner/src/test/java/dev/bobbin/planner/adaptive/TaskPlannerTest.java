@@ -33,7 +33,7 @@ class TaskPlannerTest {
     void lastWaveIsSmall() {
         List<TaskInputs> tasks = planTasks(SyntheticStages.divideEqually(1024 * MEGABYTE, 4096), 1e8);
 
-        assertThat(tasks).hasSize(6 * THREAD_COUNT);
+        assertThat(tasks).hasSize(10 * THREAD_COUNT);
         assertThat(tasks.getLast().estimatedSizeBytes())
                 .isLessThan(tasks.getFirst().estimatedSizeBytes() / 3);
     }
