@@ -43,6 +43,8 @@ Seconds with the chosen policy, as the mean of 6 seeds. Only the scans' tasks di
 | A quarter | 39.0 | 48.6 | 38.1 | 51.9 |
 | An eighth | 38.7 | 46.5 | 38.1 | 48.2 |
 
+On 250 workers, with 2 seeds, a quarter took 38.4 s against 38.6 for a half, and with faults 55.4 s against 64.2.
+
 **Wrong guess:** we expected 10 to 15% without faults. Beside the new speculation, small tasks gain 1% there, and 6 to 16% with faults. Their
 blocks have a cost that the simulator lacks. So only a stage of 20 million rows a thread asks for eight equal waves, and for tasks of at most
 100 million rows. From 8 million rows a thread, its task budget grows while it has at most 33 million blocks, of 8 kB or more.

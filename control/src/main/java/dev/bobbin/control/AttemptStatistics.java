@@ -7,6 +7,8 @@ import java.util.List;
  * The resources that an attempt used.
  *
  * @param elapsedMillis the time from its start to its end, without the time in the worker's queue
+ * @param inputWaitMillis the part of that time in which its operators waited for the spool, a shared input or a table's storage
+ * @param syncMillis the part in which its complete output was being made durable
  * @param scannedRowCount rows read from tables
  * @param scannedBytes bytes read from tables
  * @param operators a coordinator keeps them for EXPLAIN ANALYZE only
@@ -14,6 +16,8 @@ import java.util.List;
 public record AttemptStatistics(
         long elapsedMillis,
         long cpuMillis,
+        long inputWaitMillis,
+        long syncMillis,
         long scannedRowCount,
         long scannedBytes,
         long peakMemoryBytes,
@@ -21,6 +25,14 @@ public record AttemptStatistics(
         List<OperatorStatistics> operators) {
     public AttemptStatistics withoutOperators() {
         return new AttemptStatistics(
-                elapsedMillis, cpuMillis, scannedRowCount, scannedBytes, peakMemoryBytes, spilledBytes, List.of());
+                elapsedMillis,
+                cpuMillis,
+                inputWaitMillis,
+                syncMillis,
+                scannedRowCount,
+                scannedBytes,
+                peakMemoryBytes,
+                spilledBytes,
+                List.of());
     }
 }

@@ -57,6 +57,8 @@ final class Attempt {
     private long sampledAllocationBytes;
     private long recentAllocationBytes;
 
+    private final Stopwatch storageWaitTime = Stopwatch.createUnstarted();
+    private long syncMillis;
     private long scannedRowCount;
     private long scannedBytes;
     private List<OperatorStatistics> operators = List.of();
@@ -218,10 +220,12 @@ final class Attempt {
     /** Lets another attempt start, as {@link #waitForData} does. The time is not reported, since the leader would blame the spool for it. */
     <T> T waitForStorage(CompletableFuture<T> future, Runnable onBlocked) {
         waitsForStorage = true;
+        storageWaitTime.start();
         try {
             onBlocked.run();
             return waitFor(future);
         } finally {
+            storageWaitTime.stop();
             waitsForStorage = false;
         }
     }
@@ -270,7 +274,9 @@ final class Attempt {
                 writer.enableHedging();
             }
             CompletableFuture<SavedObject> sealed = writer.seal(computeOutput(runner, writer, faults, onSlotIdle));
+            long earlierBlockedMillis = getBlockedMillis();
             SavedObject output = waitForData(sealed, onComputed);
+            syncMillis = getBlockedMillis() - earlierBlockedMillis;
             if (faults.failsAfterSaving()) {
                 throw AttemptEnvironment.createInjectedFailure(getId(), "after saving its output");
             }
@@ -337,6 +343,8 @@ final class Attempt {
         return new AttemptStatistics(
                 times.elapsedMillis(),
                 times.cpuMillis(),
+                getBlockedMillis() - syncMillis + storageWaitTime.elapsed().toMillis(),
+                syncMillis,
                 scannedRowCount,
                 scannedBytes,
                 operators.stream()

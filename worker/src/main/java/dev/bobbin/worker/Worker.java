@@ -231,8 +231,8 @@ final class Worker {
                     WorkerErrorCode.STAGE_NOT_DEFINED,
                     "Worker %s has no stage for attempt %s"
                             .formatted(context.info().nodeId(), attemptId));
-            reportResult(
-                    new AttemptFailed(attemptId, failure, null, new AttemptStatistics(0, 0, 0, 0, 0, 0, List.of())));
+            reportResult(new AttemptFailed(
+                    attemptId, failure, null, new AttemptStatistics(0, 0, 0, 0, 0, 0, 0, 0, List.of())));
             return;
         }
         Attempt attempt = new Attempt(context, command, stage);

@@ -25,4 +25,5 @@ public record StageStatus(
         long outputRowCount,
         long outputBytes,
         long maxTaskOutputBytes,
+        SlotTime slotTime,
         List<OperatorStatistics> operators) {}

@@ -5,6 +5,7 @@ import static dev.bobbin.core.config.Units.formatSize;
 import dev.bobbin.coordinator.api.AttemptStatus;
 import dev.bobbin.coordinator.api.QueryDetails;
 import dev.bobbin.coordinator.api.QueryStatistics;
+import dev.bobbin.coordinator.api.SlotTime;
 import dev.bobbin.coordinator.api.StageStatus;
 import dev.bobbin.core.statistics.OperatorStatistics;
 import java.util.ArrayList;
@@ -72,7 +73,25 @@ final class RunReport {
                         stage.outputRowCount(),
                         formatSize(stage.outputBytes()),
                         formatSize(stage.maxTaskOutputBytes()))
+                + formatSlotTime(stage.slotTime()).indent(INDENT)
                 + annotatePlan(stage).indent(INDENT);
+    }
+
+    private static String formatSlotTime(SlotTime time) {
+        return String.format(
+                Locale.ROOT,
+                """
+                Slots: %d, Computing: %d ms, Input wait: %d ms, Spool sync: %d ms, Other wait: %d ms
+                Discarded attempts: %d ms, Idle before dispatch: %d ms, Idle at barrier: %d ms
+                """,
+                time.slotCount(),
+                time.cpuMillis(),
+                time.inputWaitMillis(),
+                time.syncMillis(),
+                time.otherWaitMillis(),
+                time.discardedMillis(),
+                time.dispatchMillis(),
+                time.barrierMillis());
     }
 
     /** The plan has a line for the partitioning and then one for each node, in pre-order. A very long plan is cut off. */

@@ -29,7 +29,7 @@ public final class HeapSizes {
     /** A task with its saved object, and the leader's state of it. */
     private static final long TASK_BYTES = 448;
 
-    private static final long ATTEMPT_BYTES = 384;
+    private static final long ATTEMPT_BYTES = 400;
     /** The headers of a string, array or small record, and the reference to it. */
     private static final long OBJECT_BYTES = 48;
 

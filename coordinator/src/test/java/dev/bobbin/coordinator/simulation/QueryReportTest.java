@@ -2,8 +2,10 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.coordinator.api.AttemptStatus;
 import dev.bobbin.coordinator.api.QueryDetails;
 import dev.bobbin.coordinator.api.QueryStatistics;
+import dev.bobbin.coordinator.api.SlotTime;
 import dev.bobbin.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +33,40 @@ class QueryReportTest {
         assertThat(first.attempts()).hasSize(2).containsExactlyInAnyOrderElementsOf(last.attempts());
         assertThat(first.stages().getFirst().cpuMillis())
                 .isEqualTo(last.stages().getFirst().cpuMillis());
+    }
+
+    @Test
+    void slotTimeOfASkewedStageIsMostlyIdleAtTheBarrier() {
+        cluster.options.spoolBytesPerSecond = 100_000;
+        cluster.workers.getFirst().broken = true;
+        SimulatedClient client = cluster.submit(
+                QuerySpec.of(QuerySpec.StageSpec.of(0, 12, List.of(), 1000).withScale(index -> index == 3 ? 30 : 1)));
+        cluster.runUntilDone(client);
+        QueryDetails details = cluster.getDetails(client);
+        SlotTime time = details.stages().getFirst().slotTime();
+        long stageMillis = details.attempts().stream()
+                        .mapToLong(AttemptStatus::endEpochMillis)
+                        .max()
+                        .orElseThrow()
+                - details.attempts().stream()
+                        .mapToLong(AttemptStatus::startEpochMillis)
+                        .min()
+                        .orElseThrow();
+        List<Long> parts = List.of(
+                time.cpuMillis(),
+                time.inputWaitMillis(),
+                time.syncMillis(),
+                time.otherWaitMillis(),
+                time.discardedMillis(),
+                time.dispatchMillis(),
+                time.barrierMillis());
+
+        assertThat(parts).allMatch(millis -> millis >= 0);
+        assertThat(parts.stream().mapToLong(Long::longValue).sum()).isEqualTo(time.slotCount() * stageMillis);
+        assertThat(time.cpuMillis()).isBetween(41_000L, 51_250L);
+        assertThat(time.syncMillis()).isPositive();
+        assertThat(time.discardedMillis()).isPositive();
+        assertThat(time.barrierMillis()).isGreaterThan((time.slotCount() - 1) * 25_000L);
     }
 
     @Test

@@ -387,6 +387,8 @@ final class SimulatedWorker extends SimulatedProcess {
                                                 events.getMillis() - attempt.startMillis,
                                                 attempt.durationMillis,
                                                 0,
+                                                writeMillis,
+                                                0,
                                                 0,
                                                 0,
                                                 0,
@@ -533,6 +535,6 @@ final class SimulatedWorker extends SimulatedProcess {
     }
 
     private static AttemptStatistics createStatistics(long elapsedMillis) {
-        return new AttemptStatistics(elapsedMillis, elapsedMillis, 0, 0, 0, 0, List.of());
+        return new AttemptStatistics(elapsedMillis, elapsedMillis, 0, 0, 0, 0, 0, 0, List.of());
     }
 }

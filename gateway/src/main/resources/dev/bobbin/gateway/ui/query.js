@@ -85,6 +85,20 @@ function formatSpan(attempts, summary) {
 }
 
 /**
+ * Returns the time for which a saved stage ran after its last task had started.
+ * @param {Stage} stage
+ * @param {Attempt[]} attempts
+ */
+function formatTail(stage, attempts) {
+  const tasks = [...Map.groupBy(attempts, (attempt) => attempt.taskIndex).values()];
+  if (Math.min(tasks.length, stage.savedTaskCount) < stage.taskCount) return "";
+  const starts = tasks.map((task) => Math.min(...task.map((attempt) => attempt.startEpochMillis)));
+  const lastStart = starts.reduce((millis, start) => Math.max(millis, start), 0);
+  const end = attempts.reduce((millis, attempt) => Math.max(millis, attempt.endEpochMillis), lastStart);
+  return formatDuration(end - lastStart);
+}
+
+/**
  * @param {Stage[]} stages
  * @param {Attempt[]} attempts
  * @param {QuerySummary} summary
@@ -103,6 +117,7 @@ function renderStages(stages, attempts, summary) {
       "Saved tasks": (stage) => `${formatCount(stage.savedTaskCount)} of ${formatCount(stage.taskCount)}`,
       Failures: (stage) => formatCount(stage.failedAttemptCount),
       Duration: (stage) => formatSpan(attemptsByStageId.get(stage.stageId) ?? [], summary),
+      Tail: (stage) => formatTail(stage, attemptsByStageId.get(stage.stageId) ?? []),
       CPU: (stage) => formatDuration(stage.cpuMillis),
       "Slowest task": (stage) => formatDuration(stage.maxTaskMillis),
       "Time skew": (stage) => formatSkew(stage.maxTaskMillis, stage.totalTaskMillis, stage.savedTaskCount),

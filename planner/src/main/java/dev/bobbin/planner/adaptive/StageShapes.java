@@ -174,13 +174,15 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
                         || partitionCount <= 1 << toPartitionBits(getGrowthPartitionCount(output.rowCount()))
                 ? MAX_WAVE_COUNT
                 : Math.clamp((long) (blockBudget / partitionCount / limits.width()), minWaveCount, MAX_WAVE_COUNT);
-        return Math.max(MIN_TASK_BUDGET, Math.max(waveCount, getLongWaveBudget(output, partitionCount)) * limits.width());
+        return Math.max(
+                MIN_TASK_BUDGET, Math.max(waveCount, getLongWaveBudget(output, partitionCount)) * limits.width());
     }
 
     /** Returns the waves that a long stage needs, as far as its blocks allow, or 0 for a short one. */
     private int getLongWaveBudget(Estimate output, int partitionCount) {
         double threadWork = output.work() / limits.width();
-        double maxBlockCount = Math.min(MAX_EXTRA_WAVE_BLOCK_COUNT, CostModel.estimateSavedBytes(output) / MIN_SMALL_BLOCK_BYTES);
+        double maxBlockCount =
+                Math.min(MAX_EXTRA_WAVE_BLOCK_COUNT, CostModel.estimateSavedBytes(output) / MIN_SMALL_BLOCK_BYTES);
         return threadWork < MIN_SMALL_BLOCK_THREAD_WORK
                 ? 0
                 : (int) Math.min(
@@ -190,7 +192,9 @@ record StageShapes(PlanningLimits limits, StageSettings settings) {
 
     private static double getLongEqualWaveCount(double threadWork, int waveSize, double maxTaskFraction) {
         double forWork = Math.min(threadWork / MAX_TASK_WORK, MAX_TASK_COUNT_FOR_WORK / waveSize);
-        return GROWTH_FACTOR * Math.ceil(Doubles.max(LONG_EQUAL_WAVE_COUNT, forWork, 1 / (maxTaskFraction * waveSize)) / GROWTH_FACTOR);
+        return GROWTH_FACTOR
+                * Math.ceil(
+                        Doubles.max(LONG_EQUAL_WAVE_COUNT, forWork, 1 / (maxTaskFraction * waveSize)) / GROWTH_FACTOR);
     }
 
     /** Returns the saved bytes that one task can hold in memory after decoding them. */

@@ -93,7 +93,8 @@ class FullSizePlanTest {
     @ParameterizedTest
     @CsvSource({"18, 800", "108, 4800"})
     void taskOfALongScanHasAboutAnEighthOfAThreadsShare(int workerCount, int scale) {
-        LongSummaryStatistics taskBytes = summarizeTaskBytes(planStages(THREE_TABLE_JOIN, scale, 1, workerCount).getFirst());
+        LongSummaryStatistics taskBytes = summarizeTaskBytes(
+                planStages(THREE_TABLE_JOIN, scale, 1, workerCount).getFirst());
 
         assertThat(taskBytes.getMax()).isLessThan(taskBytes.getSum() / workerCount / THREADS_PER_WORKER / 7);
     }
@@ -101,8 +102,10 @@ class FullSizePlanTest {
     @Test
     void scanTasksOnASmallClusterDoNotGrowWithTheTable() {
         String sql = "SELECT event_type, sum(dwell_minutes) FROM scan_events GROUP BY 1";
-        LongSummaryStatistics smaller = summarizeTaskBytes(planStages(sql, 10_000, 1, 8).getFirst());
-        LongSummaryStatistics larger = summarizeTaskBytes(planStages(sql, 100_000, 1, 8).getFirst());
+        LongSummaryStatistics smaller =
+                summarizeTaskBytes(planStages(sql, 10_000, 1, 8).getFirst());
+        LongSummaryStatistics larger =
+                summarizeTaskBytes(planStages(sql, 100_000, 1, 8).getFirst());
 
         // The table is 10 times as large. Wave counts are rounded, and a task has whole splits.
         assertThat((double) larger.getMax() / smaller.getMax()).isLessThan(1.5);

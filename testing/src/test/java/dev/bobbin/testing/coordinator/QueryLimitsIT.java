@@ -133,6 +133,8 @@ class QueryLimitsIT {
 
         assertThat((String) report)
                 .contains("Scanned: 1500000 rows", "Stage 0\n", "Stage 1, reads stages [0]", "Output: 3 rows")
+                .containsPattern("Slots: [1-9]\\d*, Computing: [1-9]\\d* ms, Input wait: \\d+ ms, Spool sync: \\d+ ms")
+                .containsPattern("Idle before dispatch: \\d+ ms, Idle at barrier: \\d+ ms")
                 .containsPattern("Scan tpch.sf1.orders .* \\{Output: 1500000 rows, Time: \\d+ ms")
                 .containsPattern("Aggregate FINAL .* \\{Output: 3 rows");
     }

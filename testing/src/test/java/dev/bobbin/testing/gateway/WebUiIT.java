@@ -12,6 +12,7 @@ import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.api.NodeStatus;
 import dev.bobbin.coordinator.api.QueryDetails;
 import dev.bobbin.coordinator.api.QueryStatus;
+import dev.bobbin.coordinator.api.SlotTime;
 import dev.bobbin.coordinator.api.StageStatus;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
@@ -337,6 +338,7 @@ class WebUiIT {
             Await.until(() ->
                     browser.findElements(By.cssSelector("#stages tbody tr")).size() > 1
                             && readFirstRow("stages").get("Saved tasks").matches("(\\d+) of \\1"));
+            Await.until(() -> readFirstRow("stages").get("Tail").matches("\\d.*"));
 
             assertThat(Double.parseDouble(
                             (String) browser.executeScript("return String(document.querySelector('progress').value)")))
@@ -473,7 +475,21 @@ class WebUiIT {
         return new QueryDetails(
                 status,
                 List.of(new StageStatus(
-                        0, List.of(), "Scan shipments", 10, 10, 0, 1, 9000, 10_000, 6000, 100, 1000, 110, List.of())),
+                        0,
+                        List.of(),
+                        "Scan shipments",
+                        10,
+                        10,
+                        0,
+                        1,
+                        9000,
+                        10_000,
+                        6000,
+                        100,
+                        1000,
+                        110,
+                        SlotTime.ZERO,
+                        List.of())),
                 List.of(
                         new AttemptStatus(
                                 new AttemptId(taskId, 0, 1, 0),
@@ -534,6 +550,7 @@ class WebUiIT {
                         66_670,
                         6_667_000,
                         3000,
+                        SlotTime.ZERO,
                         List.of()))
                 .toList();
         return new QueryDetails(status, stages, attempts);

@@ -295,6 +295,7 @@ final class StatusReporter {
                 totals.outputRowCount(),
                 totals.outputBytes(),
                 totals.maxTaskOutputBytes(),
+                SlotAccounting.computeSlotTime(stage),
                 sumOperators(stage));
     }
 
