@@ -50,6 +50,17 @@ The new build also has the scan's changes of the same day, and the gains were no
 
 The store got no request between 0.3 and 1.3 s after a planning timeout.
 
+## Wrong answers of the first index
+
+A comparison with 0.3.0 on 10,302 files found four:
+
+- A table that was rewritten from `double` to `bigint` kept the cached footers of its deleted sources, so `x / 2` gave 3.5 for 7. Each query now
+  reads one byte of each source, which verifies its version. The figures above lack this round trip.
+- A new `day=020` was pruned as the number 20, although it makes the column `varchar`. A value of a type that no source has now prunes nothing.
+- A declared column is not inspected for empty leaves, so removing `_schema.json` left a wrong type that no update repaired. A changed
+  declaration now rebuilds the index.
+- The path of an unreadable file counts for partition types, but the file was never a source, so all queries failed.
+
 ## Not solved
 
 - A full scan still reads and holds every footer on the coordinator, and tasks start after the last split is logged. One of 1,000,000 files

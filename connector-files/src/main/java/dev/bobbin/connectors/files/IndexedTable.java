@@ -99,11 +99,18 @@ final class IndexedTable implements TableContents {
             return wholeTable.get().applyFilter(session, filter);
         }
         PartitionPruner pruner = new PartitionPruner(partitionFilter, session);
+        Set<Column> indexedTypes = index.sources().files().stream()
+                .flatMap(file -> sources.getPartition(file).inferOwnTypes().stream())
+                .collect(Collectors.toSet());
         List<FileEntry> files = listFiles(directory -> {
             FileEntry entry = new FileEntry(index.location() + "/" + directory, 0, "");
             PartitionPath partition = sources.getPartition(entry);
-            Predicate<Column> isKnown =
-                    column -> keys.contains(column) && partition.values().containsKey(column.name());
+            // A value of another type may change the column's type, so it prunes nothing.
+            Set<String> typedNames = partition.inferOwnTypes().stream()
+                    .filter(indexedTypes::contains)
+                    .map(Column::name)
+                    .collect(Collectors.toSet());
+            Predicate<Column> isKnown = column -> keys.contains(column) && typedNames.contains(column.name());
             if (!directory.isEmpty()
                     && !pruner.mayMatch(column -> Optional.of(columns.get(column))
                             .filter(isKnown)

@@ -90,7 +90,8 @@ final class ParquetFormat implements TableFormat {
                 table,
                 columns,
                 schema,
-                SchemaSources.selectFrom(parquetFiles, emptyLeaves, inspectedColumns),
+                SchemaSources.selectFrom(parquetFiles, emptyLeaves, inspectedColumns)
+                        .coverPartitionTypes(directory, unreadableFiles.listEntries()),
                 tableFiles,
                 unreadableFiles);
     }

@@ -1,18 +1,22 @@
 package dev.bobbin.connectors.files;
 
 import com.google.common.collect.Lists;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.filesystem.DirectoryFilter;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.spi.CachedSchemas;
 import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.io.LoadLocks;
+import dev.bobbin.spi.io.ParallelLoader;
 import dev.bobbin.spi.split.SplitListing;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +33,7 @@ final class SchemaIndexer {
     private static final int MIN_SAMPLED_FILE_COUNT = 16;
 
     private final TableLoader loader;
+    private final FileStorage storage;
     private final SchemaIndexSettings settings;
     private final SchemaIndexStore store;
     private final LoadLocks<TablePath> updateLocks = new LoadLocks<>();
@@ -36,6 +41,7 @@ final class SchemaIndexer {
 
     SchemaIndexer(TableLoader loader, FileStorage storage, SchemaIndexSettings settings) {
         this.loader = loader;
+        this.storage = storage;
         this.settings = settings;
         store = new SchemaIndexStore(storage, settings.location());
     }
@@ -46,7 +52,7 @@ final class SchemaIndexer {
         if (index.listedEpochMillis() > 0 && !isYoungerThan(index, settings.maxAge())) {
             index = store.reloadIndex(index.location());
         }
-        if (!isYoungerThan(index, settings.maxAge()) || !CachedSchemas.tryUseSchema()) {
+        if (!isYoungerThan(index, settings.maxAge()) || !CachedSchemas.tryUseSchema() || !hasCurrentSources(index)) {
             return openCurrentTable(session, path);
         }
         if (!isYoungerThan(index, settings.maxAge().dividedBy(2)) && refreshingTables.add(path)) {
@@ -83,6 +89,24 @@ final class SchemaIndexer {
         return loader.loadTable(path, files).map(table -> new StoredTable(table.handle(), table.contents(), session));
     }
 
+    /** The cached footer of a replaced or removed file would keep columns and types that no current file has. */
+    private boolean hasCurrentSources(SchemaIndex index) {
+        return !ParallelLoader.loadCancellably(
+                        index.sources().files(), ParallelLoader.MAX_CONCURRENT_READS, this::isUnchanged)
+                .contains(false);
+    }
+
+    /** Every read verifies the listed version. */
+    private boolean isUnchanged(FileEntry file) {
+        try (InputFile input = storage.openFile(file)) {
+            input.read(0, new byte[1], 0, 1);
+            return true;
+        } catch (BobbinException _) {
+            // The complete listing reports a failure other than a changed or missing file.
+            return false;
+        }
+    }
+
     /** The index may have the time of another host's clock. */
     private static boolean isYoungerThan(SchemaIndex index, Duration age) {
         return index.listedEpochMillis() > 0
@@ -97,8 +121,10 @@ final class SchemaIndexer {
         List<List<FileEntry>> blocks = SchemaIndex.divideIntoBlocks(dataFiles);
         SchemaIndex index = store.reloadIndex(location);
         Set<FileEntry> sourceFiles = Set.copyOf(index.sources().files());
-        if (dataFiles.stream().filter(sourceFiles::contains).count() < sourceFiles.size()) {
-            // The index does not record which other files the removed one represented.
+        if (dataFiles.stream().filter(sourceFiles::contains).count() < sourceFiles.size()
+                || !Objects.equals(declaration, index.declaration())) {
+            // The index does not record which other files a removed one represented, nor which differ in a declared
+            // column.
             index = SchemaIndex.createEmpty(location);
         }
         SchemaSources sources = index.sources();

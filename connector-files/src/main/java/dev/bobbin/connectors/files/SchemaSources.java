@@ -34,4 +34,17 @@ record SchemaSources(List<FileEntry> files, List<String> varyingColumns) {
         }
         return new SchemaSources(selected, varyingColumns.stream().sorted().toList());
     }
+
+    /** Adds one of {@code unreadableFiles} for each missing combination of partition types, since their paths count too. */
+    SchemaSources coverPartitionTypes(TableDirectory directory, List<FileEntry> unreadableFiles) {
+        Set<List<Column>> coveredTypes = new HashSet<>();
+        files.forEach(file -> coveredTypes.add(directory.getPartition(file).inferOwnTypes()));
+        List<FileEntry> selected = new ArrayList<>(files);
+        for (FileEntry file : unreadableFiles) {
+            if (coveredTypes.add(directory.getPartition(file).inferOwnTypes())) {
+                selected.add(file);
+            }
+        }
+        return new SchemaSources(selected, varyingColumns);
+    }
 }

@@ -29,6 +29,10 @@ final class UnreadableFiles {
                 .toList();
     }
 
+    List<FileEntry> listEntries() {
+        return files.values().stream().map(UnreadableFile::entry).toList();
+    }
+
     private <R> Optional<R> loadFile(FileEntry entry, Function<FileEntry, R> loader) {
         try {
             return Optional.of(loader.apply(entry));

@@ -19,8 +19,10 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.CachedSchemas;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.FilterResult;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
@@ -122,6 +124,74 @@ class SchemaIndexTest {
 
         var _ = copyTemplate(0, "day=latest/a");
         assertSamePartition(catalog, 1);
+    }
+
+    @Test
+    void rewrittenTableLosesItsPreviousTypes() throws IOException {
+        Path source = copyTemplate(3, "day=0/a");
+        Catalog catalog = createIndexedCatalog(1000);
+        var _ = getTable(catalog);
+
+        Files.delete(source);
+        writePartitions(3);
+
+        assertSamePartition(catalog, 1);
+    }
+
+    @Test
+    void partitionValueOfAnotherTypeIsNotPruned() throws IOException {
+        writePartitions(3);
+        Catalog catalog = createIndexedCatalog(1000);
+        var _ = getTable(catalog);
+
+        var _ = copyTemplate(0, "day=02/a");
+
+        assertSamePartition(catalog, 1);
+    }
+
+    @Test
+    void columnIsInspectedOnceItsDeclarationIsRemoved() throws IOException {
+        writePartitions(3);
+        DuckDb.writeParquet(root.resolve("s/t/day=0/a.parquet"), "SELECT NULL::DOUBLE AS id", "");
+        // Without a NULL, DuckDB would write a required column, and so another schema than above.
+        DuckDb.writeParquet(root.resolve("s/t/day=1/a.parquet"), "SELECT unnest([2.5::DOUBLE, NULL]) AS id", "");
+        Path declaration = Files.writeString(root.resolve("s/t/_schema.json"), "{\"columns\": {\"id\": \"double\"}}");
+        Catalog catalog = createIndexedCatalog(1000);
+        var _ = getTable(catalog);
+
+        Files.delete(declaration);
+
+        assertSamePartition(catalog, 2);
+        assertSamePartition(catalog, 1);
+    }
+
+    @Test
+    void pathOfAnUnreadableFileDeterminesPartitionTypes() throws IOException {
+        writePartitions(3);
+        Files.writeString(copyTemplate(0, "day=latest/a"), "an incomplete Parquet file");
+
+        assertThat(Scans.describeColumns(getTable(createIndexedCatalog(1000)))).isEqualTo("id integer, day varchar");
+    }
+
+    @Test
+    @ExpectedFailure("pruned-file-stores-partition-column")
+    void newFileThatContradictsItsDirectoryIsRead() throws IOException {
+        writePartitions(3);
+        Catalog catalog = createIndexedCatalog(1000);
+        var _ = getTable(catalog);
+
+        DuckDb.writeParquet(root.resolve("s/t/day=2/new.parquet"), "SELECT 1 AS id, 1::BIGINT AS day", "");
+
+        long scannedRowCount = CachedSchemas.callWithRetry(() -> {
+            Table table = getTable(catalog);
+            return table.applyFilter(new Pushdown.Selection(
+                            Scans.getColumns(table, "day"),
+                            TestPredicates.compare(Operators.EQUAL, 0, SimpleType.BIGINT, Value.of(1))))
+                    .map(FilterResult::table)
+                    .orElse(table)
+                    .getRowCount();
+        });
+        assertThat(scannedRowCount).as("scanned rows").isGreaterThanOrEqualTo(2);
     }
 
     @Test
