@@ -194,6 +194,19 @@ class RetryTest {
     }
 
     @Test
+    void queuedRetryDoesNotMoveBackToTheWorkerOnWhichItFailed() {
+        options.workerCount = 2;
+        options.threadCount = 1;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.workers.getFirst().broken = true;
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 2, 20_000));
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+        assertThat(client.status.statistics().failedAttemptCount()).isEqualTo(1);
+    }
+
+    @Test
     void missingFileFailsTheQueryOnlyIfOtherWorkersMissItToo() {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         cluster.workers.getFirst().isUnmounted = true;

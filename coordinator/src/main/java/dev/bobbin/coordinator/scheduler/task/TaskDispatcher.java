@@ -289,6 +289,8 @@ final class TaskDispatcher {
                 if (!attempt.hasStarted()
                         && stage.isRunnable()
                         && !stage.getQuery().isWaiting()
+                        // The placement alone would accept it if the busy worker is the only alternative.
+                        && !attempt.getTask().avoidsWorker(target)
                         && selectWorkers(attempt.getTask()).test(target)) {
                     return Optional.of(attempt);
                 }
