@@ -207,6 +207,31 @@ class RetryTest {
     }
 
     @Test
+    void failingDuplicatesOfAHealthyAttemptDoNotExhaustTheRetryBudget() {
+        options.workerCount = 3;
+        options.threadCount = 1;
+        options.properties.put("scheduler.short-query-cpu-time", "0s");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedWorker slowest = cluster.workers.getFirst();
+        List<SimulatedWorker> others = cluster.workers.subList(1, 3);
+        slowest.timeFactor = 1.7;
+        SimulatedClient client = cluster.submit(
+                QuerySpec.of(StageSpec.of(0, 3, List.of(), 1000).withScale(index -> index == 0 ? 60 : 1)));
+        cluster.events.runUntil("a speculative attempt", 10_000, () -> cluster.startedAttempts.size() == 4);
+        cluster.events.runFor(1000);
+        // The running duplicate is lost, and all later ones fail at once.
+        cluster.startedAttempts.getLast().worker().crash(true);
+        others.forEach(worker -> worker.broken = true);
+        cluster.events.runFor(10_000);
+        others.forEach(worker -> worker.broken = false);
+        slowest.broken = true;
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+        assertThat(client.status.statistics().failedAttemptCount()).isEqualTo(2);
+    }
+
+    @Test
     void missingFileFailsTheQueryOnlyIfOtherWorkersMissItToo() {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         cluster.workers.getFirst().isUnmounted = true;

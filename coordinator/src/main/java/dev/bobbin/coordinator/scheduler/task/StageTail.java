@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.scheduler.task;
 
 import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
+import dev.bobbin.coordinator.state.AttemptSummary;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,7 +36,8 @@ final class StageTail {
                 .filter(attempt -> attempt.hasStarted()
                         && !attempt.isAwaitingSpace()
                         && attempt.getTask().getAttempts().size() == 1
-                        && attempt.getTask().canSpeculate())
+                        && attempt.getTask().canSpeculate()
+                        && !hasFailedDuplicate(attempt.getTask()))
                 .map(attempt ->
                         new Prediction(attempt.getTask(), predictor.estimateRemainingMillis(attempt, nowMillis)))
                 .sorted(Comparator.comparingDouble(Prediction::remainingMillis).reversed())
@@ -59,5 +61,10 @@ final class StageTail {
                 .filter(candidate -> candidate.remainingMillis() - minRemainingMillis >= MIN_SAVING_MILLIS)
                 .map(Prediction::task)
                 .toList();
+    }
+
+    /** Each failure is charged to the retry budget, which an attempt that is no straggler must not lose to a broken idle worker. */
+    private static boolean hasFailedDuplicate(TaskRun task) {
+        return task.getState().getFailedAttempts().stream().anyMatch(AttemptSummary::speculative);
     }
 }
