@@ -25,6 +25,9 @@
 - **Idempotency keys:** The specification has a server replay its 2xx and 4xx responses for a UUIDv7 key, within `idempotency-key-lifetime`.
   One call repeats the same bytes for at most half of that time, and accepts only a success, since 409 can mean "in progress". A key that a
   successor derives was rejected: it knows neither the time of the first use nor whether a stored conflict has used the key up.
+- **Renames:** A table at its old name used to prove that the rename had no effect, but a reversal looks the same. Both requests of a rename
+  are now sent once. A later call only completes one that has left a temporary name, since just one request can take the table from there.
+  It never starts again.
 - **What remains:** The one request of a statement without an outcome can arrive after later statements, as can any request without a
   response. The drop of a schema counts as applied once the schema is absent, even if another client dropped it.
 - **Cost:** A lost request, or a failover between the permit and the request, used to be repeated, and now ends as unknown.

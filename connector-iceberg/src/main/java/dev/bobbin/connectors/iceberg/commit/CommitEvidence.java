@@ -156,7 +156,8 @@ record CommitEvidence(Metastore metastore, FileStorage storage, String key, Cata
         var _ = metastore.resumeMove(key, move.kind(), move.name(), move.uuid(), move.newName());
         return findTargetEffect().orElseGet(() -> {
             if (move.isAtSource(metastore)) {
-                return Effect.Status.NOT_APPLIED;
+                // Another client may have reversed a rename, which leaves no trace.
+                return move.newName() == null ? Effect.Status.NOT_APPLIED : Effect.Status.UNKNOWN;
             }
             boolean isDropped = move.newName() == null
                     && metastore.listRelations().stream()

@@ -232,7 +232,7 @@ public final class RestMetastore implements Metastore {
     }
 
     /** It throws only if the request may have an effect, since no later call sends it again. */
-    private Swap.Result sendUnconditionally(Runnable libraryCall) {
+    Swap.Result sendUnconditionally(Runnable libraryCall) {
         UnconditionalRequest request = new UnconditionalRequest(requestTimeout, idempotencyKeyLifetime);
         try {
             RestClientInterceptor.runWithRequest(request, libraryCall);
@@ -278,14 +278,14 @@ public final class RestMetastore implements Metastore {
         return kind == Kind.TABLE ? listTables(schema) : listViews(schema);
     }
 
-    private Swap.Result tryRename(Kind kind, QualifiedName name, QualifiedName newName) {
+    Swap.Result tryRename(Kind kind, QualifiedName name, QualifiedName newName) {
         return send(() -> {
             rename(kind, name, newName);
             return Swap.Status.APPLIED;
         });
     }
 
-    static Swap.Result send(Supplier<Swap.Status> request) {
+    static Swap.Result send(Supplier<Swap.Result> request) {
         try {
             return request.get();
         } catch (RuntimeException e) {

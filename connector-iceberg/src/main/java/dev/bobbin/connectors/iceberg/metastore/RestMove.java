@@ -30,19 +30,18 @@ record RestMove(
         @Nullable String uuid,
         @Nullable QualifiedName newName) {
     /** @param requiredMetadataLocation if not null, the move is undone unless this is still the current metadata file */
-    Swap.Status apply(CommitFence fence, @Nullable String requiredMetadataLocation) {
+    Swap.Result apply(CommitFence fence, @Nullable String requiredMetadataLocation) {
         QualifiedName temporary = new QualifiedName(name.schema(), TemporaryName.createName(key, name, uuid));
         // An attempt that was paused at its fence stops here, and never renames a later table of the same name.
         if (findExpected(name, requiredMetadataLocation).isEmpty()) {
             return Swap.Status.NOT_FOUND;
         }
-        try {
-            metastore.rename(kind, name, temporary);
-        } catch (NoSuchTableException | NoSuchViewException | AlreadyExistsException e) {
-            // The response may be to a repetition of a request that had succeeded.
-            if (metastore.loadRelation(kind, temporary).isEmpty()) {
-                throw e;
-            }
+        Swap.Result result = newName == null ? metastore.tryRename(kind, name, temporary) : renameOnce(name, temporary);
+        // The response may be to a repetition of a request that had succeeded.
+        if (result instanceof Swap.Refused
+                || (result != Swap.Status.APPLIED
+                        && metastore.loadRelation(kind, temporary).isEmpty())) {
+            return result;
         }
         try {
             fence.checkLeadership();
@@ -74,23 +73,22 @@ record RestMove(
                         && (metadataLocation == null || metadataLocation.equals(relation.metadataLocation())));
     }
 
-    private Swap.Status completeMove(QualifiedName temporary, @Nullable String requiredMetadataLocation) {
+    private Swap.Result completeMove(QualifiedName temporary, @Nullable String requiredMetadataLocation) {
         RelationSummary relation =
                 findExpected(temporary, requiredMetadataLocation).orElse(null);
         if (relation == null) {
             metastore.rename(kind, temporary, name);
             return Swap.Status.NOT_FOUND;
         }
+        if (newName != null) {
+            return completeRename(temporary, newName);
+        }
         // No commit reaches the temporary name. A conditional drop only removes a repeated creation.
-        if (newName == null && requiredMetadataLocation == null && relation.metadataLocation() != null) {
+        if (requiredMetadataLocation == null && relation.metadataLocation() != null) {
             metastore.reportDrop(key, new Pointer(name, kind, relation.metadataLocation()));
         }
         try {
-            if (newName == null) {
-                metastore.drop(kind, temporary);
-            } else {
-                metastore.rename(kind, temporary, newName);
-            }
+            metastore.drop(kind, temporary);
         } catch (AlreadyExistsException
                 | NoSuchNamespaceException
                 | ForbiddenException
@@ -102,5 +100,17 @@ record RestMove(
             throw e;
         }
         return Swap.Status.APPLIED;
+    }
+
+    private Swap.Result completeRename(QualifiedName temporary, QualifiedName target) {
+        Swap.Result result = renameOnce(temporary, target);
+        boolean mayBeCompletedElsewhere = result != Swap.Status.APPLIED
+                && metastore.tryRename(kind, temporary, name) == Swap.Status.NOT_FOUND
+                && findExpected(name, null).isEmpty();
+        return mayBeCompletedElsewhere ? Swap.Status.UNKNOWN : result;
+    }
+
+    private Swap.Result renameOnce(QualifiedName source, QualifiedName target) {
+        return metastore.sendUnconditionally(() -> metastore.rename(kind, source, target));
     }
 }

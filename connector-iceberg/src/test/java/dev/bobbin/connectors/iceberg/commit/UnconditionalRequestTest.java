@@ -87,6 +87,32 @@ class UnconditionalRequestTest extends CatalogFixture {
         assertThat(server.drainChangeKeys()).hasSize(1);
     }
 
+    @Test
+    void aSuccessorDoesNotRepeatAReversedRename() {
+        Write rename = first.prepareRename("t", "u");
+        first.commit(rename, Lakehouse.LEADER);
+        second.execute(second.prepareRename("u", "t"));
+
+        assertOutcomeUnknown(rename);
+
+        assertThat(first.catalog().listTables("s")).containsExactly("t");
+    }
+
+    @Test
+    void aLostResponseDoesNotRepeatAReversedRename() {
+        Write rename = first.prepareRename("t", "u");
+
+        assertThatThrownBy(() -> first.commit(rename, () -> {
+                    if (!second.catalog().listTables("s").contains("t")) {
+                        server.repeatNextChange(() -> second.execute(second.prepareRename("u", "t")));
+                    }
+                }))
+                .hasMessageContaining("failed to commit");
+        assertOutcomeUnknown(rename);
+
+        assertThat(first.catalog().listTables("s")).containsExactly("t");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {401, 404, 429})
     void repeatsARequestThatTheServerHasRefused(int status) {
