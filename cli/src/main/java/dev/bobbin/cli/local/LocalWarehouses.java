@@ -11,8 +11,10 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -25,20 +27,34 @@ final class LocalWarehouses {
         Path file = directory.root().resolve("warehouse-ids.properties");
         Map<String, String> idsByPath =
                 new HashMap<>(Files.exists(file) ? ConfigurationFiles.read(file).properties() : Map.of());
-        if (Files.notExists(directory.getWarehouseDirectory())) {
+        boolean isDefaultDeleted = Files.notExists(directory.getWarehouseDirectory());
+        if (isDefaultDeleted) {
             // A directory that was deleted is no mount point.
             idsByPath.keySet().removeIf(path -> Path.of(path).startsWith(directory.getWarehouseDirectory()));
         }
         PrivateDirectories.createDirectory(directory.getWarehouseDirectory());
         Set<String> rememberedKeys = new HashSet<>();
+        List<String> refusals = new ArrayList<>();
         for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(Configuration.of(sharedProperties))) {
             String paths = Joiner.on(File.pathSeparatorChar).join(warehouse.listIdFiles())
                     + File.pathSeparatorChar
                     + warehouse.catalog();
             if (warehouse.configuredId() == null) {
+                boolean isDefault = directory.getWarehouseDirectory().equals(warehouse.directory());
                 // A restored backup may lack the ID, but is no empty mount point.
                 if (idsByPath.containsKey(paths) && !warehouse.hasContent()) {
                     rememberedKeys.add(warehouse.keyName());
+                } else if (!(isDefault && isDefaultDeleted)
+                        && wasUsedByEarlierRelease(directory, warehouse, isDefault)
+                        && !warehouse.hasContent()) {
+                    refusals.add(
+                            "Catalog '%s' existed before the upgrade, but its storage is empty. Mount it, or %s to start a new warehouse"
+                                    .formatted(
+                                            warehouse.catalog(),
+                                            isDefault
+                                                    ? "remove the empty " + warehouse.directory()
+                                                    : "run bobbin warehouse create with the same configuration"));
+                    continue;
                 } else {
                     idsByPath.put(paths, warehouse.createWarehouse());
                 }
@@ -46,6 +62,9 @@ final class LocalWarehouses {
             }
         }
         ConfigurationFiles.write(file, Configuration.of(idsByPath));
+        if (!refusals.isEmpty()) {
+            throw new CommandException(refusals.getFirst());
+        }
         for (WarehouseIdentity warehouse : IcebergConnector.listWarehouses(Configuration.of(sharedProperties))) {
             warehouse
                     .findMismatch()
@@ -56,5 +75,27 @@ final class LocalWarehouses {
                                         .formatted(warehouse.catalog(), mismatch, file));
                     });
         }
+    }
+
+    /**
+     * Returns whether a node of the last start had this catalog without a warehouse ID. Every deployment has the default warehouse, so that
+     * one counts only if it is a link, or if a coordinator of 0.3.0 has stored its catalog's identity.
+     */
+    private static boolean wasUsedByEarlierRelease(
+            StateDirectory directory, WarehouseIdentity warehouse, boolean isDefault) throws IOException {
+        for (LocalNode node : directory.findTopology().map(directory::listNodes).orElse(List.of())) {
+            Map<String, String> properties = Files.exists(node.getConfigurationFile())
+                    ? node.readConfiguration().properties()
+                    : Map.of();
+            boolean isUsed = !isDefault
+                    || Files.isSymbolicLink(directory.getWarehouseDirectory())
+                    || Files.exists(node.getDataDirectory().resolve("catalog-identity-" + warehouse.catalog()));
+            if (isUsed
+                    && !properties.containsKey(warehouse.keyName())
+                    && properties.containsKey("catalog.%s.type".formatted(warehouse.catalog()))) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.bobbin.cli.node.ConfigurationFiles;
+import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.http.Json;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -65,6 +69,36 @@ class LocalWarehousesTest {
     }
 
     @Test
+    void theFirstStartAfterAnUpgradeRefusesAnEmptyMountPoint(@TempDir Path mountPoint) throws IOException {
+        Map<String, String> properties =
+                Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", mountPoint.toString());
+        var _ = writeEarlierNode(properties);
+
+        assertThatThrownBy(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), new HashMap<>(properties)))
+                .hasMessageContaining("existed before the upgrade");
+        assertThat(mountPoint).isEmptyDirectory();
+
+        String id = IcebergConnector.listWarehouses(Configuration.of(properties))
+                .getFirst()
+                .createWarehouse();
+        Map<String, String> completed = new HashMap<>(properties);
+        LocalWarehouses.addWarehouseIds(new StateDirectory(root), completed);
+        assertThat(completed).containsEntry("catalog.lake.warehouse-id", id);
+    }
+
+    @Test
+    void anUpgradeRefusesAnEmptyDefaultWarehouseOnlyIfItHadACatalog() throws IOException {
+        Path warehouse = Files.createDirectory(root.resolve("warehouse"));
+        LocalNode node = writeEarlierNode(new DeploymentOptions().createSharedProperties(warehouse));
+        Path identityFile = Files.createFile(node.getDataDirectory().resolve("catalog-identity-iceberg"));
+
+        assertThatThrownBy(this::getWarehouseId).hasMessageContaining("existed before the upgrade");
+
+        Files.delete(identityFile);
+        assertThat(getWarehouseId()).isNotNull();
+    }
+
+    @Test
     @ExpectedFailure("unseen-mount-point-becomes-warehouse")
     void aFirstStartWithoutTheMountCreatesNoWarehouse(@TempDir Path mountPoint) {
         Map<String, String> properties =
@@ -73,6 +107,15 @@ class LocalWarehousesTest {
         var _ = catchThrowable(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties));
 
         assertThat(mountPoint).isEmptyDirectory();
+    }
+
+    private LocalNode writeEarlierNode(Map<String, String> properties) throws IOException {
+        var topology = new DeploymentOptions().createTopology();
+        Files.writeString(root.resolve("topology.json"), Json.MAPPER.writeValueAsString(topology));
+        LocalNode node = new StateDirectory(root).listNodes(topology).getLast();
+        Files.createDirectories(node.getDataDirectory());
+        ConfigurationFiles.write(node.getConfigurationFile(), Configuration.of(properties));
+        return node;
     }
 
     private String getWarehouseId() throws IOException {
