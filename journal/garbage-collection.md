@@ -35,6 +35,9 @@ writes its records beside the owner's. The collector therefore acts only on a re
   delete old metadata files within the retention.
 - In a REST catalog, a commit can succeed between the drop's last read and its request. With the version from that read, `undrop_table` would lose
   the commit. The record is written while the table has its temporary name, where no commit reaches it.
+- With a ledger, a drop's record follows its commit, and in between the table is in neither the catalog nor the records. An expiry of a second
+  registration could then delete its files. A drop now writes an intent before its swap, which retains the table for up to a day. It is removed
+  with the record: after an earlier removal, one listing could miss both. If the storage refuses the intent, the drop proceeds without it.
 - An undrop and a collector each write a file before they look for the other's. A comparison of clocks would not cover a purge or a pause.
 
 ## Wrong guesses

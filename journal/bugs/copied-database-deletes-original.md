@@ -30,3 +30,10 @@
 - **Test:** `CopiedDatabaseTest`, with two expected failures; `CatalogBackupTest.aRestoreDeletesFilesOnlyInTheOriginalsDatabase`;
   `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles`; `aRestoreAtTheSameAddressKeepsTheOriginalsFiles` is expected to fail.
 - **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design. Only a clone with the coordinators' disks and all addresses still deletes.
+- **Holds:** After such a clone's `DROP`, the two ledgers differ, which only the original can see. Its collector writes a hold beside each record
+  whose key its ledger lacks and whose table it lists. A hold has no author, since both have one name. The ledger decides again: a cluster that has
+  the key obeys it, and the holder collects the record with its own references, so a restored catalog never blocks itself. It costs one
+  ledger read for each record.
+- **Still open:** A purge before the original's next pass, an original that is down for the whole retention, and REST catalogs, which have no ledger.
+- **Next idea:** A token that each leader rotates in both its log and the storage. Whichever of the two rotates second finds a foreign token and
+  stops all deletions. That covers REST and the purge, but no stopped original, which equals a moved one.

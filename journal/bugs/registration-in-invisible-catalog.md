@@ -12,3 +12,6 @@
 - **Cost:** None.
 - **Test:** `PeerCatalogTest.dropKeepsARegistrationInACatalogThatTheClusterLacks` is expected to fail.
 - **Since then:** A [collector with claims](../garbage-collection.md) has replaced this design, and unclaimed storage is safe. In claimed storage, the test still fails after the retention.
+- **Next idea:** If the other catalog is Bobbin's, it could write the [holds](copied-database-deletes-original.md) that clones use. Not built: it
+  reads only its own records, and would have to list all its tables and search their parent directories for `.bobbin-garbage` at each pass. Every test
+  copy would then also block the original's erasures. A marker in the table's directory, written at the first read of a foreign table, is cheaper.

@@ -102,6 +102,8 @@ public final class ChangeGarbage {
                     expiry.restoreReferences(connected, recorder.storage(), key);
                 }
                 var _ = recordGarbage(key, change, outcome.get());
+            } else if (change instanceof MoveRelation move && move.newName() == null && connected.hasLedger()) {
+                recorder.removeDropIntent(key);
             }
         }
     }

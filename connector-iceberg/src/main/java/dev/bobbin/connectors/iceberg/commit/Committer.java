@@ -145,6 +145,9 @@ public record Committer(
                 new AttemptRecords(storage, write.directory())
                         .writeRecord(CommitMarkers.getSnapshotId(put.updated()), attempt.newFiles());
             }
+            if (metastore.hasLedger()) {
+                recordDropIntents(key, update);
+            }
             fence.checkLeadership();
             mayBeCommitted = true;
             Swap.Result result;
@@ -168,6 +171,14 @@ public record Committer(
             if (!mayBeCommitted) {
                 attempt.newFiles().deleteCreatedFiles();
             }
+        }
+    }
+
+    private void recordDropIntents(String stepKey, Update update) {
+        if (update instanceof Update.Move move && move.newName() == null) {
+            garbage.tryRecordDropIntent(stepKey, move.base());
+        } else if (update instanceof Update.DropSchemaWithRelations cascade) {
+            cascade.drops().forEach((dropKey, drop) -> drop.ifPresent(move -> recordDropIntents(dropKey, move)));
         }
     }
 

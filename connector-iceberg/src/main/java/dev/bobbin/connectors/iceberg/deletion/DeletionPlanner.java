@@ -66,7 +66,7 @@ record DeletionPlanner(
                         .orElse(DeletionPlan.EMPTY);
             case EXPIRE_SNAPSHOTS -> DeletionPlan.ofFiles(Set.copyOf(record.files()), Map.of());
             case REMOVE_ORPHAN_FILES -> planOrphans(record);
-            case UNDROP_TABLE -> DeletionPlan.EMPTY;
+            case UNDROP_TABLE, DROP_INTENT -> DeletionPlan.EMPTY;
         };
     }
 

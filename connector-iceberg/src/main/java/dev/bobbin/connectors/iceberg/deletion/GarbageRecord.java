@@ -30,7 +30,13 @@ record GarbageRecord(
         EXPIRE_SNAPSHOTS,
         REMOVE_ORPHAN_FILES,
         /** No garbage. It protects a dropped table's files while the table is registered again. */
-        UNDROP_TABLE
+        UNDROP_TABLE,
+        /** No garbage. It protects a table's files between the commit of its drop and the drop's record. */
+        DROP_INTENT;
+
+        boolean isGarbage() {
+            return this != UNDROP_TABLE && this != DROP_INTENT;
+        }
     }
 
     GarbageRecord withoutFiles() {

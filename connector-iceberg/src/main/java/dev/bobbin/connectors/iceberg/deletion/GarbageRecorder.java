@@ -57,6 +57,34 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
         }
     }
 
+    /** Precedes the swap that drops a table in a metastore with a ledger. A failure of the storage must not stop the drop. */
+    public void tryRecordDropIntent(String key, Pointer dropped) {
+        if (dropped.kind() != PointerStore.Kind.TABLE || store.getWarehouse().root() == null) {
+            return;
+        }
+        try {
+            MetadataFiles.findMetadata(new StorageFileIo(storage), dropped.metadataLocation())
+                    .ifPresent(table -> store.addDropIntent(new GarbageRecord(
+                            key,
+                            Cause.DROP_INTENT,
+                            dropped.name(),
+                            claims.cluster().findName().orElse(""),
+                            System.currentTimeMillis(),
+                            RelationLayout.ofTable(table),
+                            dropped.metadataLocation(),
+                            List.of())));
+        } catch (BobbinException e) {
+            LOG.warn("Cannot record the intent to drop {}: {}", dropped.name(), e.getMessage());
+        }
+    }
+
+    /** Follows a drop that was not committed. Any other intent stays until the collector removes it. */
+    public void removeDropIntent(String key) {
+        if (store.getWarehouse().root() != null) {
+            store.removeDropIntent(key);
+        }
+    }
+
     /** Records the files of the snapshots that {@code start} has and {@code current} lacks. */
     public List<String> recordExpiry(String key, TableMetadata start, NamedTable current) {
         FileIO io = new StorageFileIo(storage);

@@ -25,13 +25,14 @@ import java.util.Set;
 
 /**
  * The garbage records of one catalog: immutable files in a directory that its clusters share. An empty marker beside a record says
- * that the deletion of its files has begun.
+ * that the deletion of its files has begun, and a hold that a copy of the catalog, which lacks the record's change, has its table.
  */
 public final class GarbageStore {
     public static final String DIRECTORY_NAME = ".bobbin-garbage";
 
     private static final String RECORD_SUFFIX = ".garbage";
     private static final String MARKER_SUFFIX = ".deleting";
+    static final String HOLD_SUFFIX = ".hold";
 
     /** Much longer than {@code query.commit-timeout}. */
     private static final Duration MAX_UNDROP_DURATION = Duration.ofDays(1);
@@ -74,9 +75,27 @@ public final class GarbageStore {
                         record.key(),
                         Hashing.farmHashFingerprint64().hashString(record.metadataLocation() + record.files(), UTF_8),
                         RECORD_SUFFIX);
+        writeRecord(location, record);
+        return location;
+    }
+
+    /** A drop has one intent, which names the version of its first attempt. */
+    void addDropIntent(GarbageRecord intent) {
+        writeRecord(getIntentLocation(intent.key()), intent);
+    }
+
+    void removeDropIntent(String key) {
+        removeRecord(getIntentLocation(key));
+    }
+
+    private String getIntentLocation(String key) {
+        return "%s/%s-intent%s".formatted(getDirectory(), key, RECORD_SUFFIX);
+    }
+
+    private void writeRecord(String location, GarbageRecord record) {
         if (hasFile(location)) {
             if (findRecord(location).isPresent()) {
-                return location;
+                return;
             }
             storage.deleteFiles(List.of(location));
         }
@@ -85,7 +104,6 @@ public final class GarbageStore {
             file.write(bytes, 0, bytes.length);
             file.finish();
         }
-        return location;
     }
 
     /** Returns the valid records, the oldest first. */
@@ -136,6 +154,15 @@ public final class GarbageStore {
         new StorageFileIo(storage).createEmptyFileIfMissing(entry.location() + MARKER_SUFFIX);
     }
 
+    void addHold(Entry entry) {
+        new StorageFileIo(storage).createEmptyFileIfMissing(entry.location() + HOLD_SUFFIX);
+    }
+
+    /** The caller reads the record afterward, since {@link #removeRecord} removes the hold last. */
+    boolean hasHold(Entry entry) {
+        return hasFile(entry.location() + HOLD_SUFFIX);
+    }
+
     /** Returns whether no deletion of the record's files has begun. It reads in the opposite order to {@link #removeRecord}. */
     boolean isIntact(String location) {
         return !hasFile(location + MARKER_SUFFIX) && hasFile(location);
@@ -143,7 +170,7 @@ public final class GarbageStore {
 
     void removeRecord(String location) {
         storage.deleteFiles(List.of(location));
-        storage.deleteFiles(List.of(location + MARKER_SUFFIX));
+        storage.deleteFiles(List.of(location + MARKER_SUFFIX, location + HOLD_SUFFIX));
     }
 
     private boolean hasFile(String location) {

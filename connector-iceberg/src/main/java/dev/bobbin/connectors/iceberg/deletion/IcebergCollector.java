@@ -70,6 +70,7 @@ public final class IcebergCollector implements GarbageCollector {
     private final FileStorage storage;
     private final GarbageStore store;
     private final StorageClaims claims;
+    private final GarbageHolds holds;
     private final Supplier<List<IcebergCollector>> otherCatalogs;
     private final Map<String, Deferral> deferrals = new ConcurrentHashMap<>();
 
@@ -87,6 +88,7 @@ public final class IcebergCollector implements GarbageCollector {
         storage = recorder.storage();
         store = recorder.store();
         claims = recorder.claims();
+        holds = new GarbageHolds(calls, metastore, store);
         this.otherCatalogs = otherCatalogs;
     }
 
@@ -101,7 +103,7 @@ public final class IcebergCollector implements GarbageCollector {
         List<Entry> entries = store.listEntries();
         Optional<String> missingClaim = entries.isEmpty() ? Optional.empty() : findMissingClaim();
         return entries.stream()
-                .filter(entry -> entry.header().cause() != Cause.UNDROP_TABLE)
+                .filter(entry -> entry.header().cause().isGarbage())
                 .map(entry -> new PendingGarbage(
                         entry.header().name().schema(),
                         entry.header().name().name(),
@@ -128,8 +130,9 @@ public final class IcebergCollector implements GarbageCollector {
                         .filter(deferral -> deferral.retryEpochMillis() > now)
                         .isEmpty())
                 .toList();
-        if (!due.isEmpty() && findMissingClaim().isEmpty()) {
+        if (!entries.isEmpty() && findMissingClaim().isEmpty()) {
             var _ = deleteGarbage(due, false);
+            holds.addHolds(due.isEmpty() ? entries : store.listEntries(), this::listUuids);
         }
     }
 
@@ -155,7 +158,7 @@ public final class IcebergCollector implements GarbageCollector {
     /** The UUID finds the expired and orphan files that were recorded before a rename. */
     private List<Entry> selectEntries(QualifiedName name) {
         List<Entry> entries = store.listEntries().stream()
-                .filter(entry -> entry.header().cause() != Cause.UNDROP_TABLE)
+                .filter(entry -> entry.header().cause().isGarbage())
                 .toList();
         Set<String> uuids = Stream.concat(
                         calls
@@ -201,11 +204,9 @@ public final class IcebergCollector implements GarbageCollector {
 
     /** Takes records from {@code remaining}, and marks those whose files this cluster may delete. */
     private Map<Entry, DeletionPlan> planBatch(Queue<Entry> remaining, boolean isPurge, Report report) {
+        Supplier<Set<String>> listedUuids = Suppliers.memoize(this::listUuids);
         DeletionPlanner planner = new DeletionPlanner(
-                storage,
-                calls.callOnce("connect", metastore).hasLedger(),
-                this::checkClaimed,
-                Suppliers.memoize(this::listUuids));
+                storage, calls.callOnce("connect", metastore).hasLedger(), this::checkClaimed, listedUuids);
         Set<String> owners =
                 claims.listAllOwners(requireNonNull(store.getWarehouse().root()));
         Map<Entry, DeletionPlan> plans = new LinkedHashMap<>();
@@ -215,10 +216,11 @@ public final class IcebergCollector implements GarbageCollector {
             GarbageRecord header = entry.header();
             boolean isConfirmed = isPurge || entry.isMarked();
             try {
-                if (!isConfirmed && !isOfOwner(header, owners)) {
+                if (!isConfirmed && header.cause() != Cause.DROP_INTENT && !isOfOwner(header, owners)) {
                     throw new DeferredDeletionException(
                             "a cluster without a claim has recorded them, which may use a copy of the catalog; call purge_garbage to delete them");
                 }
+                holds.checkNotHeld(entry, isPurge, listedUuids);
                 DeletionPlan plan = store.findRecord(entry.location())
                         .map(record -> planner.planDeletion(record, isConfirmed))
                         .orElse(DeletionPlan.EMPTY);
@@ -279,6 +281,9 @@ public final class IcebergCollector implements GarbageCollector {
                     throw new DeferredDeletionException("undrop_table is in progress");
                 }
                 report.warnings().addAll(deleteUnusedFiles(entry.header(), plan, references));
+                if (entry.header().cause() == Cause.DROP_TABLE) {
+                    store.removeDropIntent(entry.header().key());
+                }
                 store.removeRecord(entry.location());
             } catch (RuntimeException e) {
                 deferDeletion(entry, e, report);
@@ -291,9 +296,16 @@ public final class IcebergCollector implements GarbageCollector {
         long now = System.currentTimeMillis();
         Supplier<Set<String>> owners = Suppliers.memoize(
                 () -> claims.listAllOwners(requireNonNull(store.getWarehouse().root())));
-        return store.listEntries().stream()
+        List<Entry> entries = store.listEntries();
+        Set<String> recordedKeys = entries.stream()
+                .map(Entry::header)
+                .filter(header -> header.cause().isGarbage())
+                .map(GarbageRecord::key)
+                .collect(Collectors.toSet());
+        return entries.stream()
                 .filter(entry -> !entry.isDue(now) && entry.header().metadataLocation() != null)
                 .map(Entry::header)
+                .filter(header -> header.cause() != Cause.DROP_INTENT || !recordedKeys.contains(header.key()))
                 .filter(header -> header.cause() == Cause.UNDROP_TABLE || isOfOwner(header, owners.get()))
                 .toList();
     }

@@ -168,7 +168,37 @@ class CopiedDatabaseTest extends CatalogFixture {
         assertDropKeepsFiles(connectToClone("warehouse"));
     }
 
-    /** The clone has the coordinators' disks and all addresses, and so the original's identity. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRunningOriginalHoldsTheGarbageOfACloneWithItsIdentity(boolean drops) throws IOException {
+        properties.put("garbage-retention", "7d");
+        Lakehouse original = Lakehouse.connect(properties);
+        properties.put("uri", "jdbc:sqlite:" + Files.copy(root.resolve("catalog.db"), root.resolve("copy.db")));
+        Lakehouse clone = Lakehouse.connectCluster(Lakehouse.OWNER, properties);
+        properties.put("garbage-retention", "0s");
+        Lakehouse cloneAfterRetention = Lakehouse.connectCluster(Lakehouse.OWNER, properties);
+        clone.execute(clone.prepareDelete("t", Expression.TRUE));
+        clone.execute(
+                drops
+                        ? clone.prepareDrop("t")
+                        : Write.of(clone.catalog()
+                                .beginExpireSnapshots(Lakehouse.createKey(), "s", "t", Long.MAX_VALUE, 1)));
+
+        original.collectGarbage();
+
+        cloneAfterRetention.collectGarbage();
+        assertThat(cloneAfterRetention.listGarbage())
+                .singleElement()
+                .asString()
+                .contains("a copy of the catalog still has");
+        assertRejected(() -> clone.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        first.collectGarbage();
+        assertRows("t", 0, 4);
+        assertThat(clone.listGarbage()).isEmpty();
+        assertThat(Lakehouse.listFiles(warehouse, ".hold")).isEmpty();
+    }
+
+    /** The clone has the original's identity, and deletes before the original's collector has seen its record. */
     @Test
     @ExpectedFailure("copied-database-deletes-original")
     void aCloneOfTheWholeDeploymentKeepsTheOriginalsFiles() throws IOException {

@@ -100,6 +100,38 @@ class GarbageCollectionTest extends CatalogFixture {
         assertRows("t", 0, 5);
     }
 
+    /** The removal of the drop's record stands for a kill after its commit. Meanwhile, an expiry's record that names its files is due. */
+    @Test
+    void aDropThatIsCommittedButNotRecordedKeepsItsFiles() throws IOException {
+        assumeTrue(type.equals("iceberg-jdbc"));
+        lake.execute(lake.prepareRename("t", "u"));
+        useCatalogAsOtherEngine(other -> other.registerTable(
+                TableIdentifier.of("s", "t"), getMetadata("u").metadataFileLocation()));
+        Write drop = lake.prepareDrop("t");
+        lake.commit(drop, LEADER);
+        Files.delete(Path.of(lake.listGarbage().getFirst().recordLocation()));
+
+        second.execute(second.prepareDelete("u", Expression.TRUE));
+        second.execute(prepareFullExpiry("u"));
+
+        Lakehouse.connect(properties).catalog().cleanUp(drop.handle(), List.of(), false);
+        lake.execute(prepareUndrop());
+        assertRows("t", 0, 4);
+    }
+
+    @Test
+    void aDropThatIsNotCommittedLeavesNoRecord() throws IOException {
+        Write drop = lake.prepareDrop("t");
+        assertThatThrownBy(() -> lake.commit(drop, () -> {
+                    throw new IllegalStateException("not the leader");
+                }))
+                .hasMessage("not the leader");
+
+        second.catalog().cleanUp(drop.handle(), List.of(), false);
+
+        assertThat(Lakehouse.listFiles(warehouse, ".garbage")).isEmpty();
+    }
+
     @Test
     void undropFailsOnceTheDeletionHasBegun() throws IOException {
         Path file = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
