@@ -35,7 +35,7 @@ public final class GarbageStore {
     static final String HOLD_SUFFIX = ".hold";
 
     /** Much longer than {@code query.commit-timeout}. */
-    private static final Duration MAX_UNDROP_DURATION = Duration.ofDays(1);
+    private static final Duration MAX_CHANGE_DURATION = Duration.ofDays(1);
 
     /** @param header the record without its files */
     record Entry(String location, GarbageRecord header, long dueEpochMillis, boolean isMarked) {
@@ -135,8 +135,7 @@ public final class GarbageStore {
 
     private long getDueEpochMillis(GarbageRecord record) {
         return LongMath.saturatedAdd(
-                record.epochMillis(),
-                (record.cause() == GarbageRecord.Cause.UNDROP_TABLE ? MAX_UNDROP_DURATION : retention).toMillis());
+                record.epochMillis(), (record.cause().isGarbage() ? retention : MAX_CHANGE_DURATION).toMillis());
     }
 
     /** Returns nothing if the file is missing or invalid. */

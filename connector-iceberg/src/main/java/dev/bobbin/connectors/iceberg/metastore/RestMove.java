@@ -53,7 +53,7 @@ record RestMove(
             return completeMove(temporary, requiredMetadataLocation);
         } catch (NoSuchTableException | NoSuchViewException e) {
             // A repetition of the last request or another node has completed or undone the move.
-            return Swap.Status.UNKNOWN;
+            return newName != null && findExpected(name, null).isPresent() ? Swap.Status.NOT_SENT : Swap.Status.UNKNOWN;
         }
     }
 

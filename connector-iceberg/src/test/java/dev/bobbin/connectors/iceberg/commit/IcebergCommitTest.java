@@ -434,17 +434,18 @@ class IcebergCommitTest extends CatalogFixture {
         assumeTrue(server != null, "Only a REST request is addressed by name alone");
         Write late = drops ? first.prepareDrop("t") : first.prepareRename("t", "u");
         server.delayNextChange(() -> {
-            second.execute(late);
-            if (!drops) {
-                second.execute(second.prepareDrop("u"));
+            if (drops) {
+                second.execute(late);
+            } else {
+                assertThatThrownBy(() -> second.execute(late)).hasMessageContaining("no longer shows");
+                second.execute(second.prepareDrop("t"));
             }
             second.execute(second.prepareCreate("t", DEFINITION, SaveMode.FAIL, createRows(8, 9)));
         });
         if (drops) {
             first.commit(late, LEADER);
         } else {
-            // The renamed table is gone, so nothing shows whether the rename took effect.
-            assertThatThrownBy(() -> first.commit(late, LEADER)).hasMessageContaining("no longer shows");
+            assertThat(first.commit(late, LEADER)).isInstanceOf(CommitResult.Rejected.class);
         }
 
         assertThat(first.catalog().listTables("s")).containsExactly("t");
