@@ -19,7 +19,8 @@
 - **Cost:** One read of a 37-byte file for each catalog call and each split. The first `up` in a state directory is itself the creation, so
   it accepts an empty mount point; later ones do not.
 - **After an upgrade:** `up` reads the nodes' files of the last start before it replaces them, and refuses an empty catalog that they name without
-  an ID. For the default warehouse, that would stop everyone who never wrote a table, so it needs a link or 0.3.0's `catalog-identity-iceberg`.
+  an ID. For the default warehouse, that would stop everyone who never wrote a table, so it is refused only if it is a link.
+  Reading 0.3.0's `catalog-identity-iceberg` was built and removed: a real upgrade showed that `down` deletes that file.
 - **Next idea:** Let `up` create only its own warehouse and directories that it makes itself, and give `warehouse create` a required flag for an
   existing empty directory. Not built: each first use of an empty directory would need that step.
 - **Test:** `WarehousePathTest`, `SharedStorageTest`, `CreateWarehouseCommandTest`, `LocalWarehousesTest` and `WarehouseMountIT`.

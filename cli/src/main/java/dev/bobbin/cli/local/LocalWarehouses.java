@@ -27,8 +27,7 @@ final class LocalWarehouses {
         Path file = directory.root().resolve("warehouse-ids.properties");
         Map<String, String> idsByPath =
                 new HashMap<>(Files.exists(file) ? ConfigurationFiles.read(file).properties() : Map.of());
-        boolean isDefaultDeleted = Files.notExists(directory.getWarehouseDirectory());
-        if (isDefaultDeleted) {
+        if (Files.notExists(directory.getWarehouseDirectory())) {
             // A directory that was deleted is no mount point.
             idsByPath.keySet().removeIf(path -> Path.of(path).startsWith(directory.getWarehouseDirectory()));
         }
@@ -40,19 +39,20 @@ final class LocalWarehouses {
                     + File.pathSeparatorChar
                     + warehouse.catalog();
             if (warehouse.configuredId() == null) {
+                // Every deployment has the default warehouse, also if it never wrote a table.
                 boolean isDefault = directory.getWarehouseDirectory().equals(warehouse.directory());
                 // A restored backup may lack the ID, but is no empty mount point.
                 if (idsByPath.containsKey(paths) && !warehouse.hasContent()) {
                     rememberedKeys.add(warehouse.keyName());
-                } else if (!(isDefault && isDefaultDeleted)
-                        && wasUsedByEarlierRelease(directory, warehouse, isDefault)
+                } else if ((!isDefault || Files.isSymbolicLink(directory.getWarehouseDirectory()))
+                        && wasUsedByEarlierRelease(directory, warehouse)
                         && !warehouse.hasContent()) {
                     refusals.add(
                             "Catalog '%s' existed before the upgrade, but its storage is empty. Mount it, or %s to start a new warehouse"
                                     .formatted(
                                             warehouse.catalog(),
                                             isDefault
-                                                    ? "remove the empty " + warehouse.directory()
+                                                    ? "remove the link " + warehouse.directory()
                                                     : "run bobbin warehouse create with the same configuration"));
                     continue;
                 } else {
@@ -77,21 +77,14 @@ final class LocalWarehouses {
         }
     }
 
-    /**
-     * Returns whether a node of the last start had this catalog without a warehouse ID. Every deployment has the default warehouse, so that
-     * one counts only if it is a link, or if a coordinator of 0.3.0 has stored its catalog's identity.
-     */
-    private static boolean wasUsedByEarlierRelease(
-            StateDirectory directory, WarehouseIdentity warehouse, boolean isDefault) throws IOException {
+    /** Returns whether a node of the last start had this catalog without a warehouse ID. */
+    private static boolean wasUsedByEarlierRelease(StateDirectory directory, WarehouseIdentity warehouse)
+            throws IOException {
         for (LocalNode node : directory.findTopology().map(directory::listNodes).orElse(List.of())) {
             Map<String, String> properties = Files.exists(node.getConfigurationFile())
                     ? node.readConfiguration().properties()
                     : Map.of();
-            boolean isUsed = !isDefault
-                    || Files.isSymbolicLink(directory.getWarehouseDirectory())
-                    || Files.exists(node.getDataDirectory().resolve("catalog-identity-" + warehouse.catalog()));
-            if (isUsed
-                    && !properties.containsKey(warehouse.keyName())
+            if (!properties.containsKey(warehouse.keyName())
                     && properties.containsKey("catalog.%s.type".formatted(warehouse.catalog()))) {
                 return true;
             }

@@ -72,7 +72,7 @@ class LocalWarehousesTest {
     void theFirstStartAfterAnUpgradeRefusesAnEmptyMountPoint(@TempDir Path mountPoint) throws IOException {
         Map<String, String> properties =
                 Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", mountPoint.toString());
-        var _ = writeEarlierNode(properties);
+        writeEarlierNode(properties);
 
         assertThatThrownBy(() -> LocalWarehouses.addWarehouseIds(new StateDirectory(root), new HashMap<>(properties)))
                 .hasMessageContaining("existed before the upgrade");
@@ -87,14 +87,14 @@ class LocalWarehousesTest {
     }
 
     @Test
-    void anUpgradeRefusesAnEmptyDefaultWarehouseOnlyIfItHadACatalog() throws IOException {
-        Path warehouse = Files.createDirectory(root.resolve("warehouse"));
-        LocalNode node = writeEarlierNode(new DeploymentOptions().createSharedProperties(warehouse));
-        Path identityFile = Files.createFile(node.getDataDirectory().resolve("catalog-identity-iceberg"));
+    void anUpgradeRefusesAnEmptyDefaultWarehouseOnlyIfItIsALink(@TempDir Path mountPoint) throws IOException {
+        Path warehouse = Files.createSymbolicLink(root.resolve("warehouse"), mountPoint);
+        writeEarlierNode(new DeploymentOptions().createSharedProperties(warehouse));
 
         assertThatThrownBy(this::getWarehouseId).hasMessageContaining("existed before the upgrade");
 
-        Files.delete(identityFile);
+        Files.delete(warehouse);
+        Files.createDirectory(warehouse);
         assertThat(getWarehouseId()).isNotNull();
     }
 
@@ -109,13 +109,12 @@ class LocalWarehousesTest {
         assertThat(mountPoint).isEmptyDirectory();
     }
 
-    private LocalNode writeEarlierNode(Map<String, String> properties) throws IOException {
+    private void writeEarlierNode(Map<String, String> properties) throws IOException {
         var topology = new DeploymentOptions().createTopology();
         Files.writeString(root.resolve("topology.json"), Json.MAPPER.writeValueAsString(topology));
         LocalNode node = new StateDirectory(root).listNodes(topology).getLast();
         Files.createDirectories(node.getDataDirectory());
         ConfigurationFiles.write(node.getConfigurationFile(), Configuration.of(properties));
-        return node;
     }
 
     private String getWarehouseId() throws IOException {
