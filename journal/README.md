@@ -16,6 +16,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Who waits for a slot](slots.md)
 - [Making a query fail alone in the coordinator](query-isolation.md)
 - [Plans, messages and log records are Java records](serialization.md)
+- [Stage tails](stage-tails.md)
 
 ## Spool and exchanges
 
@@ -57,6 +58,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [JIT warm-up and the fixed cost of a task](jit-warm-up.md)
 - [Fitting a worker into 512 MB](worker-memory.md)
 - [Workers with far more tasks than cores](oversubscribed-workers.md)
+- [Group tables](group-tables.md)
 
 ## Tables and files
 
@@ -73,6 +75,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Which tasks write a table's files](write-distribution.md)
 - [Checksums for table files](table-checksums.md)
 - [Deletion needs an owner](garbage-collection.md)
+- [Planning tables of many files](planning-large-tables.md)
+- [Requests to an object store](object-store-requests.md)
 
 ## Clients and operation
 

@@ -69,3 +69,12 @@ A comparison with 0.3.0 on 10,302 files found four:
 - Removing a file that the index names, as a retention job does with the oldest partition, rereads all footers that are not cached.
 - Files that store their partition column, and CSV and JSON tables, are always listed whole.
 - A short query on a store reaches about 60% of the local rate; it still sends three concurrent listings.
+
+## The index is off by default
+
+It first had a default `max-age` of 10 minutes. A comparison with 0.3.0 then found stale types and missing rows after a table changed. One
+case follows from the design: a query cannot know what a new file in a directory that it does not list contains. That is a wrong answer
+under default settings, so the default is now `0s`, and the figures above for single partitions and `LIMIT` need the setting.
+
+Not tried: using the index by default where `_schema.json` declares every column, and taking a partition column only from the path. Unread
+directories could then not change a result.

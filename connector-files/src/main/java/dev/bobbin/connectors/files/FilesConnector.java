@@ -25,9 +25,14 @@ public final class FilesConnector implements Connector {
             "catalog.<name>.schema-index.location",
             null,
             "An absolute directory or s3://bucket/prefix, writable by all coordinators, for the schema indexes of a files catalog's large Parquet tables. Without it, a coordinator reads their footers again after a restart or a failover. `up` sets it.");
+    /**
+     * With an index, one partition of 1,000,000 files is planned in under a second. It is off by default, because a stale
+     * index can omit a column or a row, or keep an old type. Enable it for catalogs whose tables keep their columns and
+     * types. See journal/planning-large-tables.md.
+     */
     public static final ConfigKey<Duration> SCHEMA_INDEX_MAX_AGE = ConfigKey.ofDuration(
             "catalog.<name>.schema-index.max-age",
-            "10m",
+            "0s",
             "How long a query on a Parquet table of 10,000 files or more may ignore schema changes in the directories that it does not read. With 0s, every query lists the whole table.");
 
     @Override
