@@ -13,7 +13,7 @@ All figures are from a busy machine, where the cluster (one worker, 3 threads) a
 - The task reserves the limit, not the bytes held. Those depend on timing, and would move the rows at which other operators spill.
 - Fetching filter columns first costs a round trip for each row group with a match. So it is the default only for an equality on a column of
   at least a byte a row, and the observed matches then correct the choice. The reader also used page headers of large text columns to size
-  its batches, which fetched them; a lookup now does that after the filter. This and the reservation raise the format `operator-output`.
+  its batches, which fetched them; a lookup now does that after the filter. This and the reservation change the format `operator-output`, which no release had yet.
 - `HedgedReads` uses a moving mean and deviation, scaled by size, and a token bucket.
 - Further upload parts take permits from the node, because the writer's own accounting decides where files end and must not depend on timing.
 - A virtual thread that blocks in a file system keeps its carrier thread. Local splits and file syncs now run on platform threads.
@@ -64,3 +64,16 @@ TLS may change the order, and was not measured.
 
 Page indexes and Bloom filters. Neither has a checksum, and a wrong one drops rows silently, so they first need a list of trusted writers
 like that of `StatisticsPolicy`.
+
+## All changes together, on a quiet machine
+
+`02d77018` has the engine of 0.3.0. `6f56aa3d` adds these requests, parallel planning, the group tables, the new speculation and deferred
+errors. They ran alternately on 32 cores at scale 10, with [this method](../docs/performance.md#object-storage).
+
+| Suite, s | `02d77018` | `6f56aa3d` |
+|---|---|---|
+| `overnight`, local | no result, 7.10, 7.08 | 7.30, 6.92, 7.29 |
+| `overnight`, store | no result, 10.23, 9.78 | 9.54, 9.01, 9.21 |
+| `unseen`, local | 10.21, 9.09, 9.56 | 8.49, 8.28, 8.48 |
+
+The first `overnight` run of `02d77018` printed no result. It probably reached the 70 s timeout around it; its log was not kept.
