@@ -37,5 +37,6 @@ Six test files whose row has a label and, by chance, a sum were read and now nee
 ## Files of only quoted text
 
 A file that quotes every cell read `""` as NULL. pyarrow writes the same bytes for a table of only text with an empty string, so its empty
-strings were lost. Such a file is now refused until `quotedEmptyIsNull` is declared. A quoted number, date or boolean still selects NULL,
-since refusing those files would refuse every export that quotes all cells and has a NULL text.
+strings were lost. Such a file is now refused until `quotedEmptyIsNull` is declared. A first fix let a quoted number, date or boolean select
+NULL, to spare the exports that quote all cells. Postal codes stored as text defeated it, so it was removed. The cost is one declaration for
+each such export with a NULL in a text column.

@@ -16,7 +16,6 @@ class CsvAmbiguityTest extends TextTableFixture {
             a,b~1,x~,~2,y        | 3 | 1,x~2,y | 1,x~NULL,NULL~2,y
             a;b~;~1;x~~          | 2 | 1,x     | NULL,NULL~1,x
             a,b,c~,~~ , ,~1,x,y  | 4 | 1,x,y   | NULL,NULL,NULL~1,x,y
-            "a","b"~"","x"~"",""~"1","" | 3 | NULL,x~1,NULL | NULL,x~NULL,NULL~1,NULL
             """)
     void rowOfOnlyDelimitersNeedsADeclaration(String text, int line, String rowsIfSkipped, String rowsIfRead)
             throws IOException {
@@ -48,6 +47,7 @@ class CsvAmbiguityTest extends TextTableFixture {
             "city"~"Leeds"~""~"York"   | Leeds~NULL~York | Leeds~~York
             "id","city"~1,"Leeds"~2,"" | 1,Leeds~2,NULL  | 1,Leeds~2,
             "a","city"~"x","Y"~"z",""  | x,Y~z,NULL      | x,Y~z,
+            "n","city"~"1","Y"~"2",""  | 1,Y~2,NULL      | 1,Y~2,
             """)
     void quotedNullOfPandasNeedsADeclaration(String text, String rowsIfNull, String rowsIfEmpty) throws IOException {
         assertRefused(text, 3, "column city may be NULL", "quotedEmptyIsNull");
@@ -66,6 +66,17 @@ class CsvAmbiguityTest extends TextTableFixture {
     @Test
     void unquotedInfinityOfPandasIsNoText() throws IOException {
         assertRefused("\"n\",\"city\"~inf,\"Leeds\"~1e+30,\"\"", 3, "column city may be NULL", "quotedEmptyIsNull");
+    }
+
+    @Test
+    void rowOfOnlyQuotedNullsNeedsADeclaration() throws IOException {
+        assertRefused("\"a\",\"b\"~\"\",\"\"~\"x\",\"\"", 2, "may be NULL", "quotedEmptyIsNull");
+        assertThatThrownBy(() -> formatDeclaredRows("{\"quotedEmptyIsNull\": true}"))
+                .hasMessageContainingAll("line 2", "only delimiters", "skipEmptyRows");
+        assertThat(formatDeclaredRows("{\"quotedEmptyIsNull\": true, \"skipEmptyRows\": true}"))
+                .isEqualTo("x,NULL");
+        assertThat(formatDeclaredRows("{\"quotedEmptyIsNull\": true, \"skipEmptyRows\": false}"))
+                .isEqualTo("NULL,NULL~x,NULL");
     }
 
     @Test

@@ -1,7 +1,6 @@
 package dev.bobbin.connectors.files;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
@@ -20,14 +19,5 @@ class KnownTextIssuesTest extends TextTableFixture {
     void readsCapitalizedNamesBelowATitleOfOneWord() throws IOException {
         writeFile("a.csv", "Depots\n\nName;City\nA;Leeds\nB;York\n");
         assertThatCode(this::readRows).doesNotThrowAnyException();
-    }
-
-    /** pyarrow writes these bytes for two text columns, and would leave a NULL unquoted. */
-    @Test
-    @ExpectedFailure("csv-quoted-empty-beside-numeric-text")
-    void doesNotReadAnEmptyStringBesideNumericTextAsNull() throws IOException {
-        writeFile("a.csv", "\"zip\",\"city\"\n\"10115\",\"Berlin\"\n\"20095\",\"\"\n");
-
-        assertThatThrownBy(this::readRows).hasMessageContaining("quotedEmptyIsNull");
     }
 }

@@ -93,7 +93,7 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | a,b,,~1,x,,~2, | a bigint, b varchar | 1,x~2,NULL
             a.csv | Depots~~name;city~A;Leeds~B;York | name varchar, city varchar | A,Leeds~B,York
             a.csv | c~""~~x | c varchar | ~NULL~x
-            a.csv | "n","a","b"~"1","x","" | n bigint, a varchar, b varchar | 1,x,NULL
+            a.csv | "a","b"~"x",""~"y","1" | a varchar, b bigint | x,NULL~y,1
             """)
     void readsTheRightRows(String name, String text, String expectedColumns, String expectedRows) throws IOException {
         writeFile(name, expandText(text));

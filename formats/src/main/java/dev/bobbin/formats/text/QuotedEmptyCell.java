@@ -27,11 +27,8 @@ enum QuotedEmptyCell {
         if (firstRows.stream()
                 .allMatch(row -> row.isBlankLine()
                         || listUnquotedCells(row, columnCount).findAny().isEmpty())) {
-            // pyarrow quotes only text, and no NULL. Its file differs from one with all cells quoted only in other
-            // types.
-            return columnCount > 1 && firstRows.stream().anyMatch(row -> hasNonTextValue(row, columnCount))
-                    ? NULL
-                    : AMBIGUOUS;
+            // A writer that quotes every cell means NULL, but pyarrow writes a table of only text the same way.
+            return AMBIGUOUS;
         }
         boolean hasUnquotedNull = firstRows.stream()
                 .flatMap(row -> listUnquotedCells(row, columnCount))
@@ -41,12 +38,6 @@ enum QuotedEmptyCell {
                 .anyMatch(text -> TextValues.classifyText(text) == TypeInference.Kind.TEXT
                         && !NON_FINITE_NUMBER.matcher(text).matches());
         return hasUnquotedNull || (columnCount > 1 && hasUnquotedText) ? EMPTY_STRING : AMBIGUOUS;
-    }
-
-    private static boolean hasNonTextValue(Cells row, int columnCount) {
-        return IntStream.range(0, Math.min(columnCount, row.getCount()))
-                .mapToObj(row::getText)
-                .anyMatch(text -> !text.isEmpty() && TextValues.classifyText(text) != TypeInference.Kind.TEXT);
     }
 
     private static Stream<String> listUnquotedCells(Cells row, int columnCount) {
