@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * accepts entries. It keeps probing until its own log satisfies the gate, since the peer that has the gate's last entry may stop.
  */
 final class StartupProof {
+    /** How long a starting member probes a silent peer before a recovery may give it up. One failed probe only shows a slow peer. */
+    static final Duration MISSING_PEER_TIMEOUT = PeerStates.PROBE_TIMEOUT.multipliedBy(3);
+
     private static final Logger LOG = LoggerFactory.getLogger(StartupProof.class);
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
     private static final Duration CATCH_UP_PROBE_INTERVAL = Duration.ofMillis(100);
@@ -143,7 +146,8 @@ final class StartupProof {
             openedNanos = System.nanoTime();
             Optional<VoteGate> created =
                     VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), states.getPeerCount(), false);
-            if (created.isEmpty() && Files.exists(directory.getRecoveryFile())) {
+            boolean awaitsPeer = peers.size() < states.getPeerCount() && elapsed.compareTo(MISSING_PEER_TIMEOUT) < 0;
+            if (created.isEmpty() && !awaitsPeer && Files.exists(directory.getRecoveryFile())) {
                 created = recoverLog(self, peers, states);
             }
             if (created.isPresent()) {

@@ -385,6 +385,20 @@ class RaftLogTest {
     }
 
     @Test
+    void recoveryAtStartupWaitsForASilentPeer() throws IOException {
+        cluster.stop(0, 1, 2);
+        for (int index : List.of(0, 1)) {
+            LogDirectory.from(cluster.createConfiguration(index)).requestRecovery();
+        }
+
+        long startNanos = System.nanoTime();
+        cluster.start(0, 1);
+
+        assertThat(cluster.commitName("last").getNames()).containsOnly("first", "last");
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(StartupProof.MISSING_PEER_TIMEOUT);
+    }
+
+    @Test
     void memberOfAnEarlierRecoveryOfTheSameLogGivesUpItsLog() throws IOException {
         cluster.stop(0, 1, 2);
         recoverMembers(0, 1);
