@@ -13,6 +13,7 @@ import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -20,10 +21,13 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Another engine's bounds and partition values can describe a row differently from the value that Bobbin reads. */
 class ForeignMetadataTest extends SharedTableFixture {
@@ -53,6 +57,25 @@ class ForeignMetadataTest extends SharedTableFixture {
         Expression otherDays = compare(Operators.NOT_EQUAL, 2, SimpleType.DATE, Value.of(day));
         assertThat(getLakehouse().catalog().beginDeleteFiles("key", loaded, otherDays, null))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"snappy, snappy", "zstd, zstandard"})
+    void readsAndWritesCompressedManifests(String codec, String avroName) throws IOException {
+        table.updateProperties()
+                .set(TableProperties.MANIFEST_COMPRESSION, codec)
+                .commit();
+        append(ROWS.formatted(0, 2), FIELD_IDS, "");
+
+        getLakehouse().execute(getLakehouse().prepareInsert("t", List.of(List.of(Value.of(2), Value.of("n")))));
+
+        assertThat(readIds(getTable())).containsExactlyInAnyOrder(0L, 1L, 2L);
+        table.refresh();
+        assertThat(table.currentSnapshot().allManifests(table.io()))
+                .hasSize(2)
+                .allSatisfy(manifest -> assertThat(Path.of(manifest.path()))
+                        .content(StandardCharsets.ISO_8859_1)
+                        .contains(avroName));
     }
 
     @Test
