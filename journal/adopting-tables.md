@@ -37,6 +37,15 @@ The first version left that to the claims. That was wrong: a catalog of type `ic
 | A permanent record of the registered metadata file | Rejected. Another engine can expire that version's manifests and keep its data files. |
 | List the files before the commit | Chosen. The collector reads all lists once for each batch of due garbage. That cost is not measured. |
 
+Listing once before the commit missed a write that landed meanwhile. Each attempt now lists the version on which its swap is conditional. A REST
+drop has no condition, so the list is written while the table has its temporary name. The records of other names' drops are discarded after the
+commit, since the lists cover the time between. Protecting only the directory of a table with unreadable metadata was rejected: imported files are
+elsewhere, and under a missing mount the directory is empty.
+
+Iceberg's REST client deleted old metadata files after a commit if the table had `write.metadata.delete-after-commit.enabled`. Instead of a fix
+for that call, `StorageFileIo` lets the library delete only what it has created through the same object. The reference server runs the same code,
+which no client can stop, so such a table is not registered there.
+
 ## Other decisions
 
 - A write to a branch runs the unchanged conflict checks on metadata whose `main` stands for that branch, and then moves the new snapshot. The

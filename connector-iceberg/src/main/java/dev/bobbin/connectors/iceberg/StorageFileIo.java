@@ -73,9 +73,12 @@ public final class StorageFileIo implements FileIO {
         return new NewFile(location);
     }
 
+    /** The library may delete only the files that it has created through this object. All others are left to the collector. */
     @Override
     public void deleteFile(String location) {
-        storage.deleteFiles(List.of(location));
+        if (createdLocations.contains(location)) {
+            storage.deleteFiles(List.of(location));
+        }
     }
 
     public void createEmptyFile(String location) {

@@ -62,7 +62,7 @@ public final class RestCatalogServer implements AutoCloseable {
     }
 
     public RestCatalogServer(Path database, String warehouse, FileStorage storage) throws Exception {
-        backend = new JdbcCatalog(_ -> new StorageFileIo(storage), null, true);
+        backend = new JdbcCatalog(_ -> new OtherEngineFileIo(storage), null, true);
         backend.initialize(
                 "backend",
                 Map.of(

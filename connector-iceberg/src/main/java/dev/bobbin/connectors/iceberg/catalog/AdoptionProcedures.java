@@ -12,6 +12,7 @@ import dev.bobbin.connectors.iceberg.change.AddFiles;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CatalogChecks;
 import dev.bobbin.connectors.iceberg.change.CreateTable;
+import dev.bobbin.connectors.iceberg.change.DropDamagedRelation;
 import dev.bobbin.connectors.iceberg.change.RegisterTable;
 import dev.bobbin.connectors.iceberg.change.TableIdentity;
 import dev.bobbin.connectors.iceberg.change.UndropTable;
@@ -32,6 +33,7 @@ import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.formats.table.PartitionNames;
 import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.io.PlanningSlot;
@@ -45,6 +47,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 
 /** The procedures that make a catalog refer to existing tables and files. They copy no data and claim no directory. */
 record AdoptionProcedures(WritableIcebergCatalog catalog, GarbageRecorder garbage, CatalogOptions options) {
@@ -82,6 +85,7 @@ record AdoptionProcedures(WritableIcebergCatalog catalog, GarbageRecorder garbag
                 getLocation(call, TABLE_LOCATION, options.allowsRegisterTable(), CatalogOptions.REGISTER_TABLE_ENABLED);
         String fileName = call.findText(METADATA_FILE_NAME).orElse(null);
         Warehouse warehouse = garbage.store().getWarehouse();
+        checkCanProtectFiles();
         if (warehouse.holdsAllTables() && warehouse.findRelativePath(location).isEmpty()) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
@@ -92,6 +96,13 @@ record AdoptionProcedures(WritableIcebergCatalog catalog, GarbageRecorder garbag
         return catalog.createHandle(call.key(), name, catalog.calls.call("register " + name, () -> {
             TableMetadata table = new MetadataLocator(catalog.storage, location).readMetadata(fileName);
             warehouse.checkNotCopied(table.metadataFileLocation(), new StorageFileIo(catalog.storage));
+            if (!catalog.metastore.get().hasLedger()
+                    && table.propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
+                throw new BobbinException(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "The table has %s=true, with which the REST server would delete its metadata files; set that to false in its present catalog"
+                                .formatted(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED));
+            }
             return new DroppedTables(garbage)
                     .findDrop(catalog.metastore.get(), name, table)
                     .<CatalogChange>map(UndropTable::new)
@@ -100,11 +111,27 @@ record AdoptionProcedures(WritableIcebergCatalog catalog, GarbageRecorder garbag
     }
 
     private ChangeHandle beginUnregister(ProcedureCall call) {
+        checkCanProtectFiles();
         QualifiedName name = getName(call);
-        return catalog.createHandle(
-                call.key(),
-                name,
-                catalog.planTableDrop(name, true).orElseThrow(() -> CatalogChecks.createMissingError("Table", name)));
+        CatalogChange change =
+                catalog.planTableDrop(name, true).orElseThrow(() -> CatalogChecks.createMissingError("Table", name));
+        if (change instanceof DropDamagedRelation damaged) {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_CORRUPT,
+                    "Cannot protect the files of %s, since its metadata file %s is missing or invalid. DROP TABLE removes such a table's name, and records no garbage"
+                            .formatted(name, damaged.pointer().metadataLocation()));
+        }
+        return catalog.createHandle(call.key(), name, change);
+    }
+
+    private void checkCanProtectFiles() {
+        Warehouse warehouse = garbage.store().getWarehouse();
+        // A Hive Metastore catalog has no location, and refuses both procedures itself.
+        if (warehouse.root() == null && !(catalog instanceof HiveIcebergCatalog)) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "The procedure needs a directory for its list of protected files: set " + warehouse.keyName());
+        }
     }
 
     private ChangeHandle beginMigrate(ProcedureCall call) {

@@ -544,7 +544,6 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
         if (error.isPresent()) {
             return new CommitResult.Rejected(error.get());
         }
-        changeGarbage.prepareCommit(change.idempotencyKey(), payload.change());
         Map<String, CatalogChange> steps = payload.getSteps(change.idempotencyKey());
         boolean isCascadeUnfinished = !connected.hasLedger()
                 && payload.change() instanceof SchemaChange.DropSchema drop

@@ -24,7 +24,6 @@ import dev.bobbin.core.error.BobbinException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -52,28 +51,6 @@ public final class ChangeGarbage {
         this.collector = collector;
     }
 
-    /** Protects the files of a table that {@code change} registers or unregisters. */
-    public void prepareCommit(String key, CatalogChange change) {
-        if (change instanceof RegisterTable registration) {
-            calls.run(
-                    "prepare a commit",
-                    () -> MetadataFiles.findMetadata(
-                                    new StorageFileIo(recorder.storage()), registration.metadataLocation())
-                            .ifPresent(table -> collector.protectFiles(key, table)));
-        } else if (change instanceof MoveRelation move && move.keepsFiles()) {
-            calls.run(
-                    "prepare a commit",
-                    () -> metastore
-                            .get()
-                            .findTable(move.name())
-                            .filter(table -> Objects.equals(table.uuid(), move.uuid()))
-                            .ifPresent(table -> {
-                                collector.protectFiles(key, table);
-                                collector.discardDrops(table);
-                            }));
-        }
-    }
-
     /**
      * Returns the statement's warnings.
      *
@@ -94,8 +71,10 @@ public final class ChangeGarbage {
             }
         }
         if (outcome.rejection() != null) {
-            if (change instanceof RegisterTable) {
-                calls.run("revert a registration", () -> collector.releaseFiles(key));
+            if (change instanceof RegisterTable
+                    || change instanceof UndropTable
+                    || (change instanceof MoveRelation move && move.keepsFiles())) {
+                calls.run("remove a list of protected files", () -> recorder.releaseFiles(key));
             }
             return List.of();
         }
@@ -104,6 +83,7 @@ public final class ChangeGarbage {
             case RemoveOrphanFiles removal ->
                 addClaimWarning(
                         calls.call("find orphan files", () -> removal.recordGarbage(key, metastore.get(), recorder)));
+            case MoveRelation move when move.keepsFiles() -> discardDrops(move);
             case MoveRelation move when !move.leavesGarbage() -> List.of();
             case MoveRelation _, ExpireSnapshots _ -> {
                 try {
@@ -117,6 +97,20 @@ public final class ChangeGarbage {
             }
             default -> List.of();
         };
+    }
+
+    private List<String> discardDrops(MoveRelation unregistration) {
+        try {
+            calls.run(
+                    "discard garbage records",
+                    () -> MetadataFiles.findMetadata(
+                                    new StorageFileIo(recorder.storage()),
+                                    requireNonNull(unregistration.metadataLocation()))
+                            .ifPresent(collector::discardDrops));
+            return List.of();
+        } catch (BobbinException e) {
+            return List.of("The garbage records of the table's other names stay: " + e.getMessage());
+        }
     }
 
     private List<String> addClaimWarning(List<String> warnings) {

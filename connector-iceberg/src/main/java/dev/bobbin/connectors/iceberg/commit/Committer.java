@@ -8,6 +8,8 @@ import dev.bobbin.connectors.iceberg.change.CommitAttempt;
 import dev.bobbin.connectors.iceberg.change.CommitDecision;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
+import dev.bobbin.connectors.iceberg.change.MoveRelation;
+import dev.bobbin.connectors.iceberg.change.RegisterTable;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.change.TableChange;
 import dev.bobbin.connectors.iceberg.deletion.AttemptRecords;
@@ -145,7 +147,7 @@ public record Committer(
                 new AttemptRecords(storage, write.directory())
                         .writeRecord(CommitMarkers.getNewSnapshotId(put), attempt.newFiles());
             }
-            recordDropIntents(key, update);
+            protectFiles(key, update);
             fence.checkLeadership();
             mayBeCommitted = true;
             Swap.Result result;
@@ -172,11 +174,18 @@ public record Committer(
         }
     }
 
-    private void recordDropIntents(String stepKey, Update update) {
-        if (update instanceof Update.Move move && move.newName() == null && !move.keepsFiles()) {
-            garbage.recordDropIntent(stepKey, move.base());
+    /** With a ledger, a move is conditional on its base. A REST catalog passes the last version to its {@code DropListener}. */
+    private void protectFiles(String stepKey, Update update) {
+        if (update instanceof Update.RegisterTable registration && change instanceof RegisterTable) {
+            garbage.protectFiles(stepKey, registration.metadataLocation());
+        } else if (update instanceof Update.Move move && move.newName() == null) {
+            if (!move.keepsFiles()) {
+                garbage.recordDropIntent(stepKey, move.base());
+            } else if (change instanceof MoveRelation && metastore.hasLedger()) {
+                garbage.protectFiles(stepKey, move.base().metadataLocation());
+            }
         } else if (update instanceof Update.DropSchemaWithRelations cascade) {
-            cascade.drops().forEach((dropKey, drop) -> drop.ifPresent(move -> recordDropIntents(dropKey, move)));
+            cascade.drops().forEach((dropKey, drop) -> drop.ifPresent(move -> protectFiles(dropKey, move)));
         }
     }
 

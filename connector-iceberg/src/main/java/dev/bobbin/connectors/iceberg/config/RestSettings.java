@@ -97,7 +97,7 @@ final class RestSettings {
         PendingRequests pendingRequests = createPendingRequests(
                 garbage.storage(), garbage.store().getWarehouse().root());
         return () -> new RestMetastore(
-                config.name(), access, new StorageFileIo(garbage.storage()), pendingRequests, garbage::tryRecordDrop);
+                config.name(), access, new StorageFileIo(garbage.storage()), pendingRequests, garbage::prepareDrop);
     }
 
     private Map<String, String> createProperties(String uri) {

@@ -110,6 +110,11 @@ public record DroppedTables(GarbageRecorder garbage) {
         if (!store.isIntact(table.recordLocation())) {
             throw createMissingError(table.name());
         }
+        // register_table can name another version than the dropped one, which another catalog has then written.
+        if (!IcebergLocations.getFileName(table.metadataLocation())
+                .equals(IcebergLocations.getFileName(requireNonNull(drop.metadataLocation())))) {
+            garbage.protectFiles(key, table.metadataLocation());
+        }
     }
 
     /** @param isRestored whether the catalog has the table again, so that its drop has left no garbage */

@@ -50,8 +50,38 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
                 .orElse(List.of());
     }
 
-    /** Records a drop that is about to be requested. A failure must not stop it, and {@link #recordDrop} follows its commit. */
-    public void tryRecordDrop(String key, Pointer lastVersion) {
+    /**
+     * Keeps every collector from the files of the table at {@code metadataLocation}. It precedes the swap that registers or unregisters that
+     * version, and refuses the commit if it cannot list them.
+     */
+    public void protectFiles(String key, String metadataLocation) {
+        try {
+            findProtectedFiles()
+                    .orElseThrow(
+                            () -> new IllegalStateException(store.getWarehouse().keyName() + " is not set"))
+                    .addTable(key, MetadataFiles.readMetadata(new StorageFileIo(storage), metadataLocation));
+        } catch (RuntimeException e) {
+            throw new BobbinException(
+                    ConnectorErrorCode.ICEBERG_COMMIT_REFUSED,
+                    "Cannot protect the files of %s: %s".formatted(metadataLocation, e.getMessage()));
+        }
+    }
+
+    /** Reverts {@link #protectFiles} for a rejected change. */
+    public void releaseFiles(String key) {
+        findProtectedFiles().ifPresent(files -> files.removeLists(key));
+    }
+
+    Optional<ProtectedFiles> findProtectedFiles() {
+        return Optional.ofNullable(store.getWarehouse().root()).map(root -> new ProtectedFiles(storage, root));
+    }
+
+    /** Precedes a REST catalog's drop request. A failure to record garbage must not stop it, since {@link #recordDrop} follows its commit. */
+    public void prepareDrop(String key, Pointer lastVersion, boolean keepsFiles) {
+        if (keepsFiles) {
+            protectFiles(key, lastVersion.metadataLocation());
+            return;
+        }
         try {
             var _ = recordDrop(key, lastVersion);
         } catch (BobbinException e) {

@@ -71,6 +71,7 @@ public final class IcebergCollector implements GarbageCollector {
 
     private final CatalogCalls calls;
     private final Supplier<Metastore> metastore;
+    private final GarbageRecorder recorder;
     private final FileStorage storage;
     private final GarbageStore store;
     private final StorageClaims claims;
@@ -88,6 +89,7 @@ public final class IcebergCollector implements GarbageCollector {
             Supplier<List<IcebergCollector>> otherCatalogs) {
         this.calls = calls;
         this.metastore = metastore;
+        this.recorder = recorder;
         storage = recorder.storage();
         store = recorder.store();
         claims = recorder.claims();
@@ -157,8 +159,8 @@ public final class IcebergCollector implements GarbageCollector {
     }
 
     /**
-     * Removes the records of the drops of a table that is about to be unregistered, which were of its other names. Once no catalog lists
-     * the table, they would delete its files.
+     * Removes the records of the drops of an unregistered table, which were of its other names. They would also stand for the files that
+     * its next owner writes.
      */
     public void discardDrops(TableMetadata table) {
         for (IcebergCollector catalog : listAllCatalogs()) {
@@ -175,20 +177,6 @@ public final class IcebergCollector implements GarbageCollector {
                 }
             }
         }
-    }
-
-    /** Keeps every collector from the present files of {@code table}. It precedes the commit that registers or unregisters it. */
-    public void protectFiles(String key, TableMetadata table) {
-        findProtectedFiles().ifPresent(files -> files.addTable(key, table));
-    }
-
-    /** Reverts {@link #protectFiles} for a rejected change. */
-    public void releaseFiles(String key) {
-        findProtectedFiles().ifPresent(files -> files.removeLists(key));
-    }
-
-    private Optional<ProtectedFiles> findProtectedFiles() {
-        return Optional.ofNullable(store.getWarehouse().root()).map(root -> new ProtectedFiles(storage, root));
     }
 
     private List<IcebergCollector> listAllCatalogs() {
@@ -370,7 +358,7 @@ public final class IcebergCollector implements GarbageCollector {
                     new CatalogReferences(relations, plans.values().stream().flatMap(DeletionPlan::streamFiles));
             // A table that was unregistered before the listing of its catalog has protected its files by now.
             for (IcebergCollector catalog : Iterables.concat(List.of(this), others)) {
-                catalog.findProtectedFiles().ifPresent(references::addProtectedFiles);
+                catalog.recorder.findProtectedFiles().ifPresent(references::addProtectedFiles);
             }
         } catch (RuntimeException e) {
             plans.keySet().forEach(entry -> deferDeletion(entry, e, report));
@@ -384,7 +372,7 @@ public final class IcebergCollector implements GarbageCollector {
                 if (!databaseIds.isEmpty() && !plan.equals(DeletionPlan.EMPTY)) {
                     checkClaimed(entry.header(), plan, databaseIds);
                 }
-                // discardDrops precedes an unregistration, so this check must follow the listing of the catalogs.
+                // discardDrops may have removed the record since the plan.
                 if (entry.header().cause() != Cause.DROP_TABLE || store.hasFile(entry.location())) {
                     report.warnings().addAll(deleteUnusedFiles(entry.header(), plan, references));
                 }

@@ -33,13 +33,17 @@ record ProtectedFiles(FileStorage storage, String root) {
     private static final String SUFFIX = ".json";
     private static final int MAX_FILES_PER_LIST = 10_000;
 
-    /** Adds the files that {@code table} refers to, and all others in its directories. It can be repeated. */
+    /** Adds the files that {@code table} refers to, and all others in its directories. A repetition adds only those that its lists lack. */
     void addTable(String key, TableMetadata table) {
         Set<String> files = new TreeSet<>();
-        MetadataFiles.readIfValid(() -> TableFiles.list(table, new StorageFileIo(storage), true))
-                .ifPresent(referenced -> referenced.getLevels().forEach(files::addAll));
+        TableFiles.list(table, new StorageFileIo(storage), true).getLevels().forEach(files::addAll);
         for (String directory : IcebergLocations.getFileDirectories(table)) {
             files.addAll(Listings.listIfPermitted(storage, directory).keySet());
+        }
+        for (String location : storage.listAllFiles(getDirectory() + "/" + key).keySet()) {
+            if (location.endsWith(SUFFIX)) {
+                MetadataFiles.readIfValid(() -> readList(location)).ifPresent(listed -> listed.forEach(files::remove));
+            }
         }
         Iterables.partition(files, MAX_FILES_PER_LIST).forEach(part -> writeList(key, part));
     }

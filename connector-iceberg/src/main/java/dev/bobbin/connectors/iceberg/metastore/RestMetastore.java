@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.BaseTransaction;
@@ -64,17 +63,10 @@ public final class RestMetastore implements Metastore {
     private volatile Duration idempotencyKeyLifetime = Duration.ZERO;
 
     private final PendingRequests pendingRequests;
-    private final BiConsumer<String, Pointer> dropListener;
+    private final DropListener dropListener;
 
-    /**
-     * @param dropListener receives the key of a drop and the last version of its table or view, just before the request
-     */
     public RestMetastore(
-            String name,
-            RestAccess access,
-            FileIO files,
-            PendingRequests pendingRequests,
-            BiConsumer<String, Pointer> dropListener) {
+            String name, RestAccess access, FileIO files, PendingRequests pendingRequests, DropListener dropListener) {
         this.pendingRequests = pendingRequests;
         this.dropListener = dropListener;
         Map<String, String> properties = access.properties();
@@ -442,8 +434,8 @@ public final class RestMetastore implements Metastore {
         }
     }
 
-    void reportDrop(String key, Pointer lastVersion) {
-        dropListener.accept(key, lastVersion);
+    void prepareDrop(String key, Pointer lastVersion, boolean keepsFiles) {
+        dropListener.prepareDrop(key, lastVersion, keepsFiles);
     }
 
     /** It never requests a purge, with which the server would also delete imported files and those of other tables. */

@@ -1,7 +1,9 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import com.google.common.base.Strings;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.spi.write.CommitFence;
 import java.util.List;
 import java.util.Objects;
@@ -86,8 +88,14 @@ record RestMove(
             return completeRename(temporary, newName);
         }
         // No commit reaches the temporary name.
-        if (!keepsFiles && relation.metadataLocation() != null) {
-            metastore.reportDrop(key, new Pointer(name, kind, relation.metadataLocation()));
+        if (keepsFiles || relation.metadataLocation() != null) {
+            try {
+                metastore.prepareDrop(
+                        key, new Pointer(name, kind, Strings.nullToEmpty(relation.metadataLocation())), keepsFiles);
+            } catch (BobbinException e) {
+                metastore.rename(kind, temporary, name);
+                return new Swap.Refused(e);
+            }
         }
         try {
             metastore.drop(kind, temporary);

@@ -27,9 +27,9 @@ public final class StoredProperties {
     private static final ImmutableBiMap<String, String> STORED_CODECS = ImmutableBiMap.of(
             DEFAULT_CODEC, "zstd", "SNAPPY", "snappy", "GZIP", "gzip", "LZ4", "lz4", "NONE", "uncompressed");
 
-    /** These name a location or a class, decide what a file's columns mean, record commits, or have their own syntax. */
+    /** These name a location or a class, decide what a file's columns mean, record commits, delete files, or have their own syntax. */
     private static final Pattern RESERVED_KEY = Pattern.compile(
-            "bobbin.*|.*[.-](path|impl|location)|location|schema\\..*|encryption\\..*|comment|write\\.format\\.default|write\\.parquet\\.compression-codec");
+            "bobbin.*|.*[.-](path|impl|location)|location|schema\\..*|encryption\\..*|comment|write\\.metadata\\.delete-after-commit\\.enabled|write\\.format\\.default|write\\.parquet\\.compression-codec");
 
     /** Iceberg parses these as {@code int}. */
     private static final Pattern INTEGER_KEY = Pattern.compile(

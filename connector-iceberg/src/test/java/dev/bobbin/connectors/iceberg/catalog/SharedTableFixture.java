@@ -1,7 +1,7 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
-import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.OtherEngineFileIo;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.formats.footer.FooterCache;
@@ -49,7 +49,7 @@ abstract class SharedTableFixture {
     @BeforeEach
     void createTable() {
         String uri = "jdbc:sqlite:" + root.resolve("catalog.db");
-        writer = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, true);
+        writer = new JdbcCatalog(_ -> new OtherEngineFileIo(new LocalStorage()), null, true);
         writer.initialize("lake", Map.of("uri", uri, "warehouse", root.toString()));
         table = writer.createTable(TableIdentifier.of("s", "t"), SCHEMA);
         catalog = Lakehouse.connect(Map.of("type", "iceberg-jdbc", "uri", uri, "location", root.toString()))

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
@@ -15,8 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -140,6 +148,126 @@ class AdoptionCommitTest extends CatalogFixture {
         first.execute(first.prepareCall("unregister_table", "flat", Map.of()));
         first.execute(first.prepareDrop("t"));
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).containsExactly(file);
+    }
+
+    @Test
+    void refusesBothProceduresWithoutALocation() {
+        Map<String, String> arguments =
+                Map.of("table_location", getMetadata("t").location());
+        // A directory catalog always has a location, so a JDBC catalog without one stands beside it.
+        Map<String, String> settings = new HashMap<>(properties);
+        settings.remove("location");
+        if (type.equals("iceberg")) {
+            settings.putAll(Map.of("type", "iceberg-jdbc", "uri", "jdbc:sqlite:" + root.resolve("catalog.db")));
+        }
+        Lakehouse node = Lakehouse.connect(settings);
+        assertRejected(() -> node.prepareCall("register_table", "u", arguments), StandardErrorCode.NOT_SUPPORTED);
+        assertRejected(() -> node.prepareCall("unregister_table", "t", Map.of()), StandardErrorCode.NOT_SUPPORTED);
+    }
+
+    @Test
+    void protectsTheFilesOfACommitDuringAnUnregistration() throws IOException {
+        Path file = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
+        first.execute(first.prepareCreate("flat", Lakehouse.defineTable(COLUMNS), SaveMode.FAIL, List.of()));
+        Write addition =
+                first.prepareCall("add_files", "flat", Map.of("location", file.toString(), "format", "PARQUET"));
+        first.commit(
+                first.prepareCall("unregister_table", "flat", Map.of()), pauseOnce(() -> second.execute(addition)));
+
+        first.execute(first.prepareDrop("t"));
+        assertThat(second.catalog().listTables("s")).isEmpty();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).containsExactly(file);
+    }
+
+    @Test
+    void aRejectedUnregistrationKeepsTheDropsOfOtherNamesAndProtectsNoFiles() throws IOException {
+        first.execute(first.prepareCall(
+                "register_table", "u", Map.of("table_location", getMetadata("t").location())));
+        first.commit(first.prepareDrop("u"), Lakehouse.LEADER);
+        List<Path> lists = Lakehouse.listFiles(warehouse.resolve(".bobbin-garbage"), ".json");
+
+        assertThat(first.commit(
+                        first.prepareCall("unregister_table", "t", Map.of()),
+                        pauseOnce(() -> second.commit(second.prepareRename("t", "v"), Lakehouse.LEADER))))
+                .isInstanceOf(CommitResult.Rejected.class);
+        first.execute(Write.of(first.catalog().beginUndropTable(Lakehouse.createKey(), "s", "u")));
+        assertRows("u", 0, 4);
+        assertThat(Lakehouse.listFiles(warehouse.resolve(".bobbin-garbage"), ".json"))
+                .hasSameElementsAs(lists);
+    }
+
+    @Test
+    void refusesToUnregisterATableWithInvalidMetadata() throws IOException {
+        Files.writeString(Path.of(IcebergLocations.normalize(getMetadata("t").metadataFileLocation())), "{}");
+        Lakehouse node = Lakehouse.connect(properties);
+        assertRejected(() -> node.prepareCall("unregister_table", "t", Map.of()), ConnectorErrorCode.FILE_CORRUPT);
+    }
+
+    @Test
+    void refusesToUnregisterATableWithAnInvalidManifestList() throws IOException {
+        Files.writeString(
+                Path.of(IcebergLocations.normalize(
+                        getMetadata("t").currentSnapshot().manifestListLocation())),
+                "invalid");
+        assertRejected(
+                () -> first.execute(first.prepareCall("unregister_table", "t", Map.of())),
+                ConnectorErrorCode.ICEBERG_COMMIT_REFUSED);
+        assertThat(second.catalog().listTables("s")).containsExactly("t");
+    }
+
+    @Test
+    void aSecondRegistrationProtectsWhatTheOwnerHasWrittenSinceTheDrop() {
+        Map<String, String> arguments =
+                Map.of("table_location", getMetadata("t").location());
+        Map<String, String> settings =
+                new HashMap<>(Map.of("type", "iceberg-jdbc", "uri", "jdbc:sqlite:" + root.resolve("owner.db")));
+        settings.putAll(Map.of("location", root.toString(), "iceberg.register-table-procedure.enabled", "true"));
+        Lakehouse owner = Lakehouse.connectCluster("c2-1", settings);
+        owner.createSchema("s");
+        first.execute(first.prepareCall("unregister_table", "t", Map.of()));
+        owner.execute(owner.prepareCall("register_table", "t", arguments));
+
+        first.execute(first.prepareCall("register_table", "u", arguments));
+        first.commit(first.prepareDrop("u"), Lakehouse.LEADER);
+        owner.execute(owner.prepareInsert("t", createRows(4, 6)));
+        first.execute(first.prepareCall("register_table", "u", arguments));
+        first.execute(first.prepareDrop("u"));
+        assertThat(owner.readRows("t")).hasSameElementsAs(createRows(0, 6));
+    }
+
+    @Test
+    void deleteAfterCommitDeletesNoMetadataFileOfARegisteredTable() throws IOException {
+        TableMetadata table = getMetadata("t");
+        Map<String, String> arguments = Map.of("table_location", table.location());
+        first.execute(first.prepareCall("unregister_table", "t", Map.of()));
+        Files.writeString(
+                Path.of(table.location(), "metadata", "00001-other.metadata.json"),
+                TableMetadataParser.toJson(TableMetadata.buildFrom(table)
+                        .setProperties(Map.of(
+                                TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true",
+                                TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1"))
+                        .build()));
+        List<Path> files = Lakehouse.listFiles(warehouse, ".metadata.json");
+
+        if (server == null) {
+            first.execute(first.prepareCall("register_table", "t", arguments));
+            first.execute(first.prepareInsert("t", createRows(4, 5)));
+        } else {
+            assertRejected(() -> first.prepareCall("register_table", "t", arguments), StandardErrorCode.NOT_SUPPORTED);
+        }
+        assertThat(files).allMatch(Files::exists);
+    }
+
+    @Test
+    void theLibraryDeletesOnlyTheFilesThatItHasCreated() throws IOException {
+        List<Path> files = Lakehouse.listFiles(warehouse, "");
+        StorageFileIo io = new StorageFileIo(new LocalStorage());
+        io.createEmptyFile(warehouse + "/uncommitted");
+
+        io.deleteFile(warehouse + "/uncommitted");
+        CatalogUtil.dropTableData(io, getMetadata("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, "")).hasSameElementsAs(files);
     }
 
     @Test

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.OtherEngineFileIo;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
-import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorCode;
@@ -103,7 +103,7 @@ abstract class CatalogFixture {
     }
 
     JdbcCatalog openAsOtherEngine(String name, Path database) {
-        JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, false);
+        JdbcCatalog other = new JdbcCatalog(_ -> new OtherEngineFileIo(new LocalStorage()), null, false);
         other.initialize(name, Map.of("uri", "jdbc:sqlite:" + database, "warehouse", warehouse.toString()));
         return other;
     }

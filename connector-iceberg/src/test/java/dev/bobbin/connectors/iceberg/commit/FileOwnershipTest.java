@@ -11,6 +11,7 @@ import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.OtherEngineFileIo;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.catalog.CatalogOptions;
@@ -183,7 +184,7 @@ class FileOwnershipTest extends CatalogFixture {
         assumeTrue(type.equals("iceberg-jdbc"), "The collector is the same for all types");
         TableMetadata table = getMetadata("t");
         Path data = Files.createFile(Path.of(table.location(), "data", "unlisted.parquet"));
-        try (JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, true)) {
+        try (JdbcCatalog other = new JdbcCatalog(_ -> new OtherEngineFileIo(new LocalStorage()), null, true)) {
             other.initialize(
                     "other",
                     Map.of("uri", "jdbc:sqlite:" + root.resolve("other.db"), "warehouse", warehouse.toString()));
@@ -361,7 +362,7 @@ class FileOwnershipTest extends CatalogFixture {
                                 null),
                         files,
                         new PendingRequests(new LocalStorage(), null, "rest.request-location"),
-                        (_, _) -> {});
+                        (_, _, _) -> {});
         };
     }
 

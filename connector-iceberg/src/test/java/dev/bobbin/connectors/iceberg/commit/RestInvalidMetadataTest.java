@@ -65,7 +65,7 @@ class RestInvalidMetadataTest extends CatalogFixture {
                         null),
                 new StorageFileIo(new LocalStorage()),
                 new PendingRequests(new LocalStorage(), null, "rest.request-location"),
-                (_, _) -> {});
+                (_, _, _) -> {});
         QualifiedName name = new QualifiedName("s", "t");
         serveMetadata("{", Duration.ofSeconds(4));
         assertThatThrownBy(() -> metastore.findTable(name)).isInstanceOf(InvalidMetadataException.class);

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class MaterializedViewPropertyTest {
     private static final String STORED = """
             {"key":"k1","view":{"sql":"TABLE t","catalog":"c","schema":"s","owner":"ann","gracePeriodMillis":5,"failsWhenStale":true,
-             "refresh":{"startEpochMillis":7,"isRepeatable":true,
+             "refresh":{"startEpochMillis":7,"isRepeatable":true,"timeZone":"UTC",
               "sources":[{"kind":"TABLE","catalog":"c","schema":"s","name":"t","grantor":"ann","version":"v"}]}}}""";
     private static final MaterializedView EXPECTED = new MaterializedView(
             "TABLE t",
@@ -30,8 +30,9 @@ class MaterializedViewPropertyTest {
             new MaterializedView.Refresh(
                     7,
                     true,
-                    List.of(new MaterializedView.Source(
-                            MaterializedView.SourceKind.TABLE, "c", "s", "t", "ann", "v"))));
+                    List.of(new MaterializedView.Source(MaterializedView.SourceKind.TABLE, "c", "s", "t", "ann", "v")),
+                    "UTC",
+                    null));
 
     @Test
     void parsesTheStoredFormat() {
