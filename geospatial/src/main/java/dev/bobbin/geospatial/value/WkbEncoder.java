@@ -15,7 +15,10 @@ import org.locationtech.jts.geom.MultiPolygon;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 
-/** Encodes geometries as WKB. Every SQL value passes through it, so every X and Y of a value is finite. */
+/**
+ * Encodes geometries as WKB. Every SQL value passes through it, so every X and Y of a value is finite.
+ * Values are compared and hashed as bytes, so it adds 0 to each coordinate, which replaces a negative zero.
+ */
 public final class WkbEncoder {
     /** The size of a value that is a point without Z and SRID. */
     public static final int POINT_BYTES = WkbFormat.HEADER_BYTES + 2 * Double.BYTES;
@@ -50,8 +53,8 @@ public final class WkbEncoder {
     public static void writePoint(double x, double y, byte[] target, int offset) {
         target[offset] = 1;
         GeometryValue.INTS.set(target, offset + 1, WkbFormat.POINT);
-        GeometryValue.DOUBLES.set(target, offset + WkbFormat.HEADER_BYTES, x);
-        GeometryValue.DOUBLES.set(target, offset + WkbFormat.HEADER_BYTES + Double.BYTES, y);
+        GeometryValue.DOUBLES.set(target, offset + WkbFormat.HEADER_BYTES, x + 0.0);
+        GeometryValue.DOUBLES.set(target, offset + WkbFormat.HEADER_BYTES + Double.BYTES, y + 0.0);
     }
 
     /** Returns the SQL value of a line string whose envelope is {@code box}, limited to finite coordinates. */
@@ -62,7 +65,6 @@ public final class WkbEncoder {
         writeHeader(output, WkbFormat.LINE_STRING, srid);
         output.putInt(2);
         for (double bound : new double[] {box.getMinX(), box.getMinY(), box.getMaxX(), box.getMaxY()}) {
-            // Adding 0 replaces a negative zero.
             output.putDouble(Math.clamp(bound, -Double.MAX_VALUE, Double.MAX_VALUE) + 0.0);
         }
         return output.array();
@@ -148,10 +150,10 @@ public final class WkbEncoder {
     }
 
     private void writeVertex(Coordinate vertex) {
-        output.putDouble(vertex.x).putDouble(vertex.y);
+        output.putDouble(vertex.x + 0.0).putDouble(vertex.y + 0.0);
         if (hasZ) {
             // The conversion gives every NaN the same bits.
-            output.putLong(Double.doubleToLongBits(vertex.getZ()));
+            output.putLong(Double.doubleToLongBits(vertex.getZ() + 0.0));
         }
     }
 }
