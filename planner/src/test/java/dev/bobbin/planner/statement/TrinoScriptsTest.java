@@ -9,6 +9,7 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.spi.registry.CatalogLoader;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,7 +46,10 @@ class TrinoScriptsTest {
             SET SESSION "a=b".statistics_enabled = true                        | INVALID_SESSION_PROPERTY
             SET SESSION hvie.timestamp_precision = 'NANOSECONDS'               | CATALOG_NOT_FOUND
             SELECT * FROM orders WHERE o_orderdate = '1995-1-1'                | TYPE_MISMATCH
-            SELECT * FROM orders WHERE o_orderdate < '1995-02-30'              | TYPE_MISMATCH
+            SELECT * FROM orders WHERE o_orderdate = '1995-02-30'              | TYPE_MISMATCH
+            SELECT * FROM orders WHERE o_orderdate = '1995-02'                 | TYPE_MISMATCH
+            SELECT * FROM orders WHERE o_orderdate < '1995-2'                  | TYPE_MISMATCH
+            SELECT * FROM orders WHERE o_orderdate < '19950201'                | TYPE_MISMATCH
             SELECT * FROM orders WHERE o_orderdate = o_comment                 | TYPE_MISMATCH
             SELECT filter(ARRAY['1995-01-01'], x -> x = current_date)          | TYPE_MISMATCH
             """)
@@ -76,6 +80,28 @@ class TrinoScriptsTest {
         String sql = "EXPLAIN SELECT * FROM orders WHERE " + condition;
 
         assertThat(getValue(sql.replace("#", ""))).isEqualTo(getValue(sql.replace("#", "DATE ")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2024", "2024-02", "2024-02-00", "2024-02-01", "2024-02-29", "2024-02-31", "2023-12-99"})
+    void dateInequalityHasTheResultOfText(String bound) {
+        for (String condition : List.of(
+                "# < ?",
+                "# <= ?",
+                "# > ?",
+                "# >= ?",
+                "? < #",
+                "? <= #",
+                "? > #",
+                "? >= #",
+                "# BETWEEN ? AND '2024-03'",
+                "# BETWEEN SYMMETRIC ? AND '2024-01-15'")) {
+            String template = condition.replace("?", "'" + bound + "'");
+            assertThat(getValue("SELECT all_match(sequence(DATE '2023-12-30', DATE '2024-03-02'), d -> (%s) = (%s))"
+                            .formatted(template.replace("#", "d"), template.replace("#", "CAST(d AS varchar)"))))
+                    .as(template)
+                    .isEqualTo(Value.of(true));
+        }
     }
 
     @Test

@@ -58,11 +58,11 @@ final class PredicateAnalyzer {
 
     static Expression analyzePredicate(Expression value, Predicate node, ExpressionScope scope) {
         return switch (node) {
-            case ComparisonPredicate comparison ->
-                createCall(
-                        node,
-                        getOperator(comparison.getOperator()),
-                        analyzeOperands(value, comparison.getRight(), scope));
+            case ComparisonPredicate comparison -> {
+                String operator = getOperator(comparison.getOperator());
+                Expression right = analyze(comparison.getRight(), scope);
+                yield createCall(node, operator, DateTexts.convertComparison(operator, value, right, scope.context()));
+            }
             case DistinctFromPredicate distinct ->
                 negateIf(
                         !distinct.isNegated(),
@@ -143,8 +143,12 @@ final class PredicateAnalyzer {
 
     private static Expression createRangeTest(
             Node node, Expression value, Expression low, Expression high, ExpressionScope scope) {
+        Expression minimum = DateTexts.convertBound(low, value, true, scope.context());
+        Expression maximum = DateTexts.convertBound(high, value, false, scope.context());
         List<Expression> operands = coerceToCommonType(
-                DateTexts.convertOperands(List.of(value, low, high), scope.context()), node, "Operands of BETWEEN");
+                DateTexts.convertOperands(List.of(value, minimum, maximum), scope.context()),
+                node,
+                "Operands of BETWEEN");
         return createAnd(
                 createCall(node, Operators.GREATER_THAN_OR_EQUAL, operands.get(0), operands.get(1)),
                 createCall(node, Operators.LESS_THAN_OR_EQUAL, operands.get(0), operands.get(2)));
