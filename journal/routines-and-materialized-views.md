@@ -13,7 +13,8 @@ totals plus the outcomes in flight. Sizes count winners only, so that a fault ca
 at a time on any cluster. It is compared with each task's peak instead.
 
 A date is compared with text only if the text is constant and has the form `YYYY-MM-DD`. Casting every text to a date, or every date to text, would
-make `dt >= '2024-1-5'` silently mean something else than it does on either a text or a date column.
+make `dt >= '2024-1-5'` silently mean something else than it does on either a text or a date column. A bound such as `'2024-02'` or `'2024-02-31'`
+sorts between two dates, so an inequality gets the neighbor that keeps the text's result. Casting the date to text would have lost pruning by statistics.
 
 ## Loops
 
@@ -49,3 +50,7 @@ Replacing the whole definition reverted a concurrent `SET PROPERTIES` or comment
 Analyzing the query at each read would have checked access and freshness with no recorded state. It would also have listed the source files, and
 failed while a source is down, which is what users materialize to avoid. A refresh records its sources instead, and a read checks the rules for those
 names. The first version also opened `$files` to whoever passed that check. That was wrong: a table's history describes earlier refreshes, which had other sources.
+
+Stored rows were served to sessions of any time zone, although `from_unixtime(x)` or an implicit cast had used the refresh's. Requiring the same zone
+for every view would make all of them useless to JDBC clients in other zones. A refresh therefore walks the analyzed calls, and records its zone or locale
+only if one can read it. The syntax tree does not suffice, since it lacks coercions.

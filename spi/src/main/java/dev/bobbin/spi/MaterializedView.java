@@ -35,8 +35,16 @@ public record MaterializedView(
         }
     }
 
-    /** @param isRepeatable whether the rows depend only on the versions of {@code sources} */
-    public record Refresh(long startEpochMillis, boolean isRepeatable, List<Source> sources) {}
+    /**
+     * @param isRepeatable whether the rows depend only on the other components, apart from the time
+     * @param timeZone that of the refresh's session, or null if the rows do not depend on it, like {@code locale}
+     */
+    public record Refresh(
+            long startEpochMillis,
+            boolean isRepeatable,
+            List<Source> sources,
+            @Nullable String timeZone,
+            @Nullable String locale) {}
 
     public enum SourceKind {
         TABLE,

@@ -48,6 +48,8 @@ class MaterializedViewTest {
     private LocalQueryRunner runner;
     private Planner planner;
     private long epochMillis = 1_000_000;
+    private String timeZone = "UTC";
+    private String locale = "en-US";
 
     @BeforeEach
     void createTable(@TempDir Path directory) throws IOException {
@@ -137,6 +139,47 @@ class MaterializedViewTest {
         assertState("UNKNOWN", "[[2, 11]]");
         executeAll("CREATE VIEW v" + QUERY + clause, "CREATE OR REPLACE MATERIALIZED VIEW mv AS TABLE v", REFRESH);
         assertState("UNKNOWN", "[[2, 11]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "hour(from_unixtime(amount)) = 0",
+                "TIMESTAMP '2020-01-01 00:00:00' = TIMESTAMP '2020-01-01 00:00:00 UTC'",
+                "(SELECT count(*) FROM (SELECT DATE '2020-01-01' UNION SELECT TIMESTAMP '2020-01-01 00:00:00 UTC')) = 1",
+                "all_match(CAST(ARRAY['1970-01-01'] AS array(timestamp with time zone)), t -> to_unixtime(t) = 0)",
+                "DATE '1970-01-01' = date_format(from_unixtime(80000), '%Y-%m-%d')",
+                "date_format(TIMESTAMP '2020-05-01 00:00:00', '%M') = 'May'",
+                "format_datetime(TIMESTAMP '2020-05-01 00:00:00', 'MMMM') = 'May'",
+                "format('%.1f', 1e0) = '1.0'"
+            })
+    void aSessionWithAnotherZoneOrLocaleRunsAQueryThatUsesIt(String condition) {
+        executeAll(
+                "CREATE MATERIALIZED VIEW private.base" + QUERY + " WHERE " + condition,
+                "REFRESH MATERIALIZED VIEW private.base",
+                "CREATE MATERIALIZED VIEW mv WHEN STALE FAIL AS TABLE private.base",
+                REFRESH);
+        String freshness = "SELECT DISTINCT freshness FROM system.metadata.materialized_views";
+        assertThat(runQuery("owner", freshness)).isEqualTo("[[FRESH]]");
+        assertThat(runQuery("owner", SUM)).isEqualTo("[[2, 11]]");
+
+        timeZone = "Asia/Tokyo";
+        locale = "de-DE";
+        assertThat(runQuery("owner", freshness)).isEqualTo("[[STALE]]");
+        assertThat(runQuery("owner", "SELECT count(*) FROM private.base")).isEqualTo("[[0]]");
+        assertError("owner", SUM, "VIEW_IS_STALE");
+    }
+
+    @Test
+    void explicitZonesAndNumericPatternsAreFreshInEverySession() {
+        executeAll(
+                "CREATE MATERIALIZED VIEW mv WHEN STALE FAIL" + QUERY
+                        + " WHERE from_unixtime(amount, 'UTC') < TIMESTAMP '2020-01-01 00:00:00 UTC'"
+                        + " AND date_format(from_unixtime(amount, 'UTC'), '%Y-%m') = '1970-01'",
+                REFRESH);
+        timeZone = "Asia/Tokyo";
+        locale = "de-DE";
+        assertState("FRESH", "[[2, 11]]");
     }
 
     @Test
@@ -334,6 +377,20 @@ class MaterializedViewTest {
     }
 
     private Session createSession(String user) {
-        return Session.of(user, "lake", "open", epochMillis);
+        return new Session(
+                user,
+                List.of(),
+                null,
+                "lake",
+                "open",
+                timeZone,
+                locale,
+                Map.of(),
+                Map.of(),
+                null,
+                List.of(),
+                List.of("PARAMETRIC_DATETIME"),
+                epochMillis,
+                0);
     }
 }

@@ -2,6 +2,8 @@ package dev.bobbin.planner.metadata;
 
 import com.google.common.collect.Lists;
 import dev.bobbin.core.error.Redaction;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.type.TimeZones;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.MaterializedView.Refresh;
@@ -46,10 +48,19 @@ public record MaterializedViews(Metadata metadata) {
         Refresh refresh = view.refresh();
         Long graceMillis = view.gracePeriodMillis();
         return refresh != null
+                && matchesSession(refresh)
                 && (graceMillis == null
                         || (graceMillis > 0
                                 && metadata.getSession().startEpochMillis() - refresh.startEpochMillis() <= graceMillis)
                         || getFreshness(refresh) == Freshness.FRESH);
+    }
+
+    /** Returns whether the session has the refresh's time zone and locale, as far as the rows depend on them. */
+    public boolean matchesSession(Refresh refresh) {
+        Session session = metadata.getSession();
+        return (refresh.timeZone() == null
+                        || TimeZones.getKey(refresh.timeZone()) == TimeZones.getKey(session.timeZone()))
+                && (refresh.locale() == null || refresh.locale().equalsIgnoreCase(session.locale()));
     }
 
     boolean hasView(TableName name) {
@@ -62,7 +73,9 @@ public record MaterializedViews(Metadata metadata) {
         if (refresh != null && !canReadRows(refresh)) {
             return Freshness.UNKNOWN;
         }
-        if (refresh == null || refresh.sources().stream().anyMatch(this::hasChanged)) {
+        if (refresh == null
+                || !matchesSession(refresh)
+                || refresh.sources().stream().anyMatch(this::hasChanged)) {
             return Freshness.STALE;
         }
         return refresh.isRepeatable() ? Freshness.FRESH : Freshness.UNKNOWN;

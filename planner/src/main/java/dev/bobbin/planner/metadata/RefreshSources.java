@@ -8,7 +8,9 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.functions.FunctionRegistry;
+import dev.bobbin.functions.expression.SessionDependence;
 import dev.bobbin.functions.signature.FunctionProperty;
+import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.MaterializedView.Source;
 import dev.bobbin.spi.MaterializedView.SourceKind;
@@ -39,6 +41,8 @@ public final class RefreshSources {
 
     private final Set<Source> sources = new LinkedHashSet<>();
     private boolean isRepeatable = true;
+    private boolean usesTimeZone;
+    private boolean usesLocale;
 
     /** @param metadata that of the view which names the table, as in the other methods */
     public void addTable(Metadata metadata, TableName name, Table table, boolean isCurrentVersion) {
@@ -67,6 +71,8 @@ public final class RefreshSources {
      */
     public void addStoredRows(MaterializedView.Refresh refresh, boolean canExpire) {
         isRepeatable &= !canExpire || refresh.isRepeatable();
+        usesTimeZone |= refresh.timeZone() != null;
+        usesLocale |= refresh.locale() != null;
         refresh.sources().forEach(source -> sources.add(canExpire ? source : source.withoutVersion()));
     }
 
@@ -88,6 +94,7 @@ public final class RefreshSources {
                 || function.equals("current_groups")) {
             throw createUserError(node.toString());
         }
+        usesTimeZone |= node instanceof AtLocal;
         if (node instanceof CurrentDate
                 || node instanceof CurrentTime
                 || node instanceof CurrentTimestamp
@@ -100,8 +107,19 @@ public final class RefreshSources {
         }
     }
 
-    public MaterializedView.Refresh toRefresh(long startEpochMillis) {
-        return new MaterializedView.Refresh(startEpochMillis, isRepeatable, List.copyOf(sources));
+    /** Adds an analyzed call, which can be an implicit cast, without its arguments. */
+    public void addCall(Expression.Call call) {
+        usesTimeZone |= SessionDependence.usesTimeZone(call);
+        usesLocale |= SessionDependence.usesLocale(call);
+    }
+
+    public MaterializedView.Refresh toRefresh(Session session) {
+        return new MaterializedView.Refresh(
+                session.startEpochMillis(),
+                isRepeatable,
+                List.copyOf(sources),
+                usesTimeZone ? session.timeZone() : null,
+                usesLocale ? session.locale() : null);
     }
 
     /** Returns the version that {@code source} has now, or nothing if it no longer exists. */

@@ -2,6 +2,7 @@ package dev.bobbin.planner.analyzer.relation;
 
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.bobbin.core.type.Column;
@@ -59,8 +60,12 @@ public final class MaterializedViewAnalyzer {
             throw createError(
                     SemanticErrorCode.VIEW_IS_STALE,
                     node,
-                    "Materialized view '%s' is stale; run REFRESH MATERIALIZED VIEW",
-                    name);
+                    "Materialized view '%s' is stale; %s",
+                    name,
+                    refresh == null || views.matchesSession(refresh)
+                            ? "run REFRESH MATERIALIZED VIEW"
+                            : "its rows need the time zone or locale of its refresh: "
+                                    + Joiner.on(", ").skipNulls().join(refresh.timeZone(), refresh.locale()));
         }
         return expandQuery(name, stored, node, context);
     }

@@ -14,6 +14,7 @@ import dev.bobbin.functions.expression.EvaluationContext;
 import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.planner.analyzed.ExpressionWalker;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.metadata.Metadata;
@@ -265,6 +266,7 @@ public final class AnalysisContext {
 
     /** Evaluates an expression that has no symbols and no sub-queries. */
     public Value evaluate(Expression expression) {
+        recordSource(sources -> new ExpressionWalker(subqueries, sources::addCall).visitExpression(expression));
         return expression instanceof Expression.Literal literal
                 ? literal.value()
                 : ExpressionCompiler.evaluateConstant(expression, new EvaluationContext(session, session.randomSeed()));
