@@ -40,3 +40,13 @@ Drop intents stay. They do not concern clones: they protect a table between its 
 - A registration, import or copy of the catalog that has written nothing to the table's metadata directory. `PeerCatalogTest` asserts that the storage is
   unchanged by it. This includes the original behind a REST address that now leads to a copy, and a physical copy that takes over its server's IP address and port.
 - A clone of a running machine's memory with all its addresses.
+
+Both expected failures give the cluster exactly the inputs of an ordinary `DROP`, so only a collector that never deletes passes them. These were rejected:
+
+| Option | Why it closes neither |
+|---|---|
+| Move garbage to a trash directory | Iceberg's locations are absolute, so the other table breaks at the move, and is lost when the trash is emptied. |
+| Delete only in `purge_garbage`, or after a confirmation | The caller declares sole ownership, as the claim does, and can be wrong in the same way. |
+| A token that rotates in the catalog and in the storage | A copy that is taken after the last rotation has it. |
+| Bind the claim to PostgreSQL's start time | It detects a copy that is started before the deletion, but each restart needs a new claim. REST and SQLite have no such value. |
+| `register_table` writes a marker in the owner's storage | Other engines write none. |
