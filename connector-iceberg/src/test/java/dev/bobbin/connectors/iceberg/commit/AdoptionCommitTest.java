@@ -199,6 +199,15 @@ class AdoptionCommitTest extends CatalogFixture {
     @Test
     void refusesToUnregisterATableWithInvalidMetadata() throws IOException {
         Files.writeString(Path.of(IcebergLocations.normalize(getMetadata("t").metadataFileLocation())), "{}");
+        if (server != null) {
+            // The server itself would retry the file for minutes before this answer.
+            server.interceptReads(path -> {
+                if (path.endsWith("/tables/t")) {
+                    var _ = TableMetadataParser.fromJson("{}");
+                }
+                return 0;
+            });
+        }
         Lakehouse node = Lakehouse.connect(properties);
         assertRejected(() -> node.prepareCall("unregister_table", "t", Map.of()), ConnectorErrorCode.FILE_CORRUPT);
     }

@@ -6,6 +6,7 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.vector.Value;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,6 +25,12 @@ class StoredPropertiesTest {
         assertThatThrownBy(() -> validateProperty(key, invalidValue))
                 .isInstanceOf(BobbinException.class)
                 .hasMessageContaining("'%s' must be an integer", key);
+    }
+
+    @Test
+    void rejectsDeleteAfterCommit() {
+        assertThatThrownBy(() -> validateProperty("write.metadata.delete-after-commit.enabled", "true"))
+                .isInstanceOf(BobbinException.class);
     }
 
     private static void validateProperty(String key, String value) {
