@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param estimatedRowCount the expected number of groups over all tasks
  * @param partitionHint fewer keys to partition the exchange by, so that the operators above need no exchange of their own
- * @param exchangesRows whether a task is expected to see each group about once, so that a partial step would only widen the rows
+ * @param scatteredGroups present if a task is expected to see each group about once, so that a partial step would only widen the rows
  */
 public record Aggregate(
         PlanNode input,
@@ -19,19 +19,23 @@ public record Aggregate(
         List<AggregateCall> calls,
         double estimatedRowCount,
         @Nullable PartitionHint partitionHint,
-        boolean exchangesRows)
+        @Nullable ScatteredGroups scatteredGroups)
         implements UnaryNode {
     /**
      * Some of the keys.
      *
      * @param keyIndexes indexes into {@code keys}
      * @param topFraction the expected fraction of the groups that have the most frequent value of these keys
+     * @param topRowFraction the same fraction of the input rows
      */
-    public record PartitionHint(List<Integer> keyIndexes, double topFraction) {}
+    public record PartitionHint(List<Integer> keyIndexes, double topFraction, double topRowFraction) {}
+
+    /** @param topRowFraction the expected fraction of the input rows that are in the largest group */
+    public record ScatteredGroups(double topRowFraction) {}
 
     public Aggregate(
             PlanNode input, Step step, List<Integer> keys, List<AggregateCall> calls, double estimatedRowCount) {
-        this(input, step, keys, calls, estimatedRowCount, null, false);
+        this(input, step, keys, calls, estimatedRowCount, null, null);
     }
 
     public enum Step {
@@ -54,10 +58,10 @@ public record Aggregate(
 
     @Override
     public Aggregate withInput(PlanNode newInput) {
-        return new Aggregate(newInput, step, keys, calls, estimatedRowCount, partitionHint, exchangesRows);
+        return new Aggregate(newInput, step, keys, calls, estimatedRowCount, partitionHint, scatteredGroups);
     }
 
     public Aggregate withPartitionHint(@Nullable PartitionHint hint) {
-        return new Aggregate(input, step, keys, calls, estimatedRowCount, hint, exchangesRows);
+        return new Aggregate(input, step, keys, calls, estimatedRowCount, hint, scatteredGroups);
     }
 }

@@ -17,6 +17,7 @@ import java.util.function.IntUnaryOperator;
  * @param estimatedRowCount the expected number of output rows
  * @param unmatchedFraction the part of the left rows whose keys are expected not to occur on the right, or 0 if that is unknown
  *     or all rows should be partitioned by the keys
+ * @param repartitionedRowCount the rows that an operator above exchanges unless this join partitions them
  */
 public record Join(
         JoinType type,
@@ -26,7 +27,8 @@ public record Join(
         Expression filter,
         List<Integer> outputColumns,
         double estimatedRowCount,
-        double unmatchedFraction)
+        double unmatchedFraction,
+        double repartitionedRowCount)
         implements PlanNode {
     public Join(
             JoinType type,
@@ -36,15 +38,21 @@ public record Join(
             Expression filter,
             List<Integer> outputColumns,
             double estimatedRowCount) {
-        this(type, left, right, keys, filter, outputColumns, estimatedRowCount, 0);
+        this(type, left, right, keys, filter, outputColumns, estimatedRowCount, 0, 0);
     }
 
     public Join withOutputColumns(List<Integer> columns) {
-        return new Join(type, left, right, keys, filter, columns, estimatedRowCount, unmatchedFraction);
+        return new Join(
+                type, left, right, keys, filter, columns, estimatedRowCount, unmatchedFraction, repartitionedRowCount);
     }
 
     public Join withEstimates(double rowCount, double newUnmatchedFraction) {
-        return new Join(type, left, right, keys, filter, outputColumns, rowCount, newUnmatchedFraction);
+        return new Join(
+                type, left, right, keys, filter, outputColumns, rowCount, newUnmatchedFraction, repartitionedRowCount);
+    }
+
+    public Join withRepartitionedRowCount(double rowCount) {
+        return new Join(type, left, right, keys, filter, outputColumns, estimatedRowCount, unmatchedFraction, rowCount);
     }
 
     /** Returns the join that gives the same rows and columns, but builds on this one's left input. */
@@ -61,7 +69,9 @@ public record Join(
                         .toList(),
                 Expressions.mapColumns(filter, mapping),
                 outputColumns.stream().map(mapping::applyAsInt).toList(),
-                estimatedRowCount);
+                estimatedRowCount,
+                0,
+                repartitionedRowCount);
     }
 
     /** Returns the keys for a new exchange or a runtime filter: the dominant one, or else {@link #getEqualityKeys}. */
@@ -90,6 +100,14 @@ public record Join(
     @Override
     public Join withInputs(List<PlanNode> inputs) {
         return new Join(
-                type, inputs.get(0), inputs.get(1), keys, filter, outputColumns, estimatedRowCount, unmatchedFraction);
+                type,
+                inputs.get(0),
+                inputs.get(1),
+                keys,
+                filter,
+                outputColumns,
+                estimatedRowCount,
+                unmatchedFraction,
+                repartitionedRowCount);
     }
 }

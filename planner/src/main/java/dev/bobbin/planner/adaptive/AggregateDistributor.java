@@ -6,6 +6,7 @@ import dev.bobbin.plan.node.ExchangeRead;
 import dev.bobbin.plan.node.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Distributes an aggregate: in place if its input is partitioned by its keys, and otherwise as a partial and a final step. */
 record AggregateDistributor(Distributor distributor, StepBuilder step) {
@@ -20,16 +21,16 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
             }
             boolean divisible = aggregate.step() == Aggregate.Step.SINGLE
                     && aggregate.calls().stream().allMatch(AggregateCall::isMergeable);
-            // A partial step would have passed the rows of a slightly hot key through as well.
-            boolean hasExchangedRows = aggregate.exchangesRows() && aggregate.input() instanceof ExchangeRead;
-            if (input.partitioning().groups(keys)
-                    && !(divisible && !hasExchangedRows && step.canSplitHotPartition(input))) {
+            double maxShareCount = aggregate.scatteredGroups() != null && aggregate.input() instanceof ExchangeRead
+                    ? CostModel.MAX_UNPLANNED_PARTITION_SHARES
+                    : CostModel.MAX_COMPUTED_PARTITION_SHARES;
+            if (input.partitioning().groups(keys) && !(divisible && step.canSplitHotPartition(input, maxShareCount))) {
                 return applyAggregate(aggregate, input.keepPartitionsWhole());
             }
             if (!divisible) {
                 return new Deferred(aggregate.withInput(step.addGroupedStage(input, keys)));
             }
-            if (aggregate.exchangesRows() && input.source() instanceof TaskSource.Splits) {
+            if (shouldExchangeRows(aggregate, input)) {
                 return new Deferred(aggregate.withInput(addHashStage(aggregate, input, keys)));
             }
             Aggregate partial = new Aggregate(
@@ -55,6 +56,19 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
         });
     }
 
+    /** Without a partial step, all rows of the most frequent partition key go to one task. */
+    private boolean shouldExchangeRows(Aggregate aggregate, Pipeline input) {
+        Aggregate.ScatteredGroups groups = aggregate.scatteredGroups();
+        if (groups == null || !(input.source() instanceof TaskSource.Splits)) {
+            return false;
+        }
+        double topRowFraction = findBalancedHint(aggregate)
+                .map(Aggregate.PartitionHint::topRowFraction)
+                .orElse(groups.topRowFraction());
+        return !step.getCosts()
+                .isHotPartition(topRowFraction, input.estimate().rowCount(), CostModel.MAX_COMPUTED_PARTITION_SHARES);
+    }
+
     /** {@code keyColumns} are the columns of {@code rows} that hold the aggregate's keys. */
     private ExchangeRead addHashStage(Aggregate aggregate, Pipeline rows, List<Integer> keyColumns) {
         return step.addHashStage(
@@ -64,12 +78,17 @@ record AggregateDistributor(Distributor distributor, StepBuilder step) {
                 false);
     }
 
-    /** Follows the hint unless its most frequent value would fill more than half of a thread's share. */
     private List<Integer> choosePartitionKeys(Aggregate aggregate) {
-        Aggregate.PartitionHint hint = aggregate.partitionHint();
-        return hint != null && 2 * hint.topFraction() * step.getCosts().limits().width() <= 1
-                ? hint.keyIndexes()
-                : PlanTrees.listColumns(aggregate.keys().size());
+        return findBalancedHint(aggregate)
+                .map(Aggregate.PartitionHint::keyIndexes)
+                .orElseGet(() -> PlanTrees.listColumns(aggregate.keys().size()));
+    }
+
+    /** Returns the hint unless the groups of its most frequent value would fill more than half of a thread's share. */
+    private Optional<Aggregate.PartitionHint> findBalancedHint(Aggregate aggregate) {
+        return Optional.ofNullable(aggregate.partitionHint())
+                .filter(hint ->
+                        2 * hint.topFraction() * step.getCosts().limits().width() <= 1);
     }
 
     private static Pipeline applyAggregate(Aggregate aggregate, Pipeline input) {

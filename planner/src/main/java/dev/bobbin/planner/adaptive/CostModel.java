@@ -54,8 +54,8 @@ record CostModel(PlanningLimits limits, StageSettings settings, int overflowCoun
     static final double MAX_COMPUTED_PARTITION_SHARES = 1.5;
 
     /**
-     * Replaces {@link #MAX_SAVED_PARTITION_SHARES} for a window partition that the table sample missed, which takes two
-     * more exchanges to split.
+     * Replaces {@link #MAX_SAVED_PARTITION_SHARES} for a hot key of a window or an aggregate that the table sample
+     * missed, which takes further exchanges to split.
      */
     static final double MAX_UNPLANNED_PARTITION_SHARES = 3;
 

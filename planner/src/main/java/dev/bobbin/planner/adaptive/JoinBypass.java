@@ -19,14 +19,14 @@ import dev.bobbin.planner.logical.Reproducibility;
 import java.util.List;
 
 /**
- * Keeps the rows without a match out of the exchange of a left or anti join. The left table is scanned twice: the rows that
+ * Keeps the rows without a match out of the exchange of a left, full or anti join. The left table is scanned twice: the rows that
  * pass a Bloom filter of the right keys are joined, and the others, including those with a null key, go straight to the output.
  */
 record JoinBypass(Distributor distributor, StepBuilder step, Join join) {
     /** Returns whether the bypass costs less than partitioning all left rows, given the rows of the right input. */
     boolean isCheaper(Estimate build) {
         List<JoinKey> keys = join.getPartitionKeys();
-        if ((join.type() != JoinType.LEFT && join.type() != JoinType.LEFT_ANTI)
+        if ((join.type() != JoinType.LEFT && join.type() != JoinType.FULL && join.type() != JoinType.LEFT_ANTI)
                 || keys.size() != 1
                 || keys.getFirst().nullsEqual()
                 || !Reproducibility.canCopy(join.left())) {

@@ -279,8 +279,10 @@ record JoinDistributor(Distributor distributor, StepBuilder step, Join join) {
                         .fitsSharedMemory(probe.sharedBytes() + build.sharedBytes() + build.getTableSizeBytes());
     }
 
+    /** A broadcast only postpones the exchange of the rows that an operator above partitions by the join key. */
     private boolean isBroadcastCheaper(Estimate probe, Estimate build) {
-        return canBroadcast(probe, build) && step.getCosts().shouldBroadcast(build, estimateFilteredRows(probe));
+        double savedRowCount = Math.max(0, estimateFilteredRows(probe).rowCount() - join.repartitionedRowCount());
+        return canBroadcast(probe, build) && step.getCosts().shouldBroadcast(build, probe.withRowCount(savedRowCount));
     }
 
     private boolean isBroadcastPreferred(Pipeline probe, Pipeline build) {

@@ -78,7 +78,8 @@ record PartitionedJoin(StepBuilder step, Join join) {
 
     /** Returns whether {@code other} has a hot partition, whose tasks could not each compute their rows of {@code input}. */
     private boolean mustSaveForHotPartition(Pipeline input, Pipeline other) {
-        return !Reproducibility.canCopy(input.root()) && step.canSplitHotPartition(other);
+        return !Reproducibility.canCopy(input.root())
+                && step.canSplitHotPartition(other, CostModel.MAX_COMPUTED_PARTITION_SHARES);
     }
 
     private static boolean isScan(Pipeline input) {

@@ -89,12 +89,11 @@ final class StepBuilder {
                 : List.of();
     }
 
-    /** Returns whether {@code input} has a hot partition, and none of its operators needs each partition in one task. */
-    boolean canSplitHotPartition(Pipeline input) {
+    /** Returns whether a partition of {@code input} exceeds the shares of {@code maxShareCount} threads, and no operator needs it in one task. */
+    boolean canSplitHotPartition(Pipeline input, double maxShareCount) {
         return input.source() instanceof TaskSource.Partitions partitions
                 && partitions.inputs().stream().anyMatch(TaskSource.PartitionedInput::divisible)
-                && !findHotPartitions(input, CostModel.MAX_COMPUTED_PARTITION_SHARES)
-                        .isEmpty();
+                && !findHotPartitions(input, maxShareCount).isEmpty();
     }
 
     RowSize getRowSize(TableScan scan) {

@@ -13,13 +13,14 @@ import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expression.Literal;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The expected output of a node. Columns are estimated on demand, since most are never asked for. */
 public final class NodeEstimate {
@@ -28,6 +29,9 @@ public final class NodeEstimate {
     private static final double MAX_SCATTERED_GROUP_SIZE = 16;
     private static final double MAX_REPEATED_FRACTION = 0.05;
     private static final double MAX_RARE_VALUE_FRACTION = 0.001;
+
+    /** Allows for the error in the estimate of a join with a unique key. */
+    private static final double MAX_ROWS_PER_SOURCE_ROW = 1.1;
 
     /** The number of results that a function has at most, or typically. */
     private static final Map<String, Double> RESULT_COUNTS = Map.of(
@@ -147,26 +151,40 @@ public final class NodeEstimate {
         return sample != null && sample.computeTopFraction(false) <= MAX_RARE_VALUE_FRACTION;
     }
 
-    /** Returns whether the groups of {@code keys} are small, and their rows are far apart in the one table that has the keys. */
+    /** Returns whether the {@code keys} of some one table form small groups, whose rows are far apart in it. Further keys only divide those groups. */
     public boolean hasScatteredGroups(List<ColumnReference> keys) {
-        if (keys.isEmpty() || rowCount > MAX_SCATTERED_GROUP_SIZE * countDistinct(keys)) {
-            return false;
-        }
-        ColumnEstimate.Source source = getColumn(keys.getFirst()).source();
-        List<SampledColumn> samples = new ArrayList<>();
-        for (ColumnReference key : keys) {
-            ColumnEstimate column = getColumn(key);
-            if (column.sample() == null
-                    || !column.source().equals(source)
-                    || column.nullFraction() > MAX_REPEATED_FRACTION) {
-                return false;
-            }
-            samples.add(column.sample());
-        }
+        return keys.stream()
+                .filter(key ->
+                        getColumn(key).sample() != null && getColumn(key).nullFraction() <= MAX_REPEATED_FRACTION)
+                .collect(Collectors.groupingBy(key -> getColumn(key).source()))
+                .entrySet()
+                .stream()
+                .anyMatch(entry -> hasScatteredGroups(entry.getValue(), entry.getKey()));
+    }
+
+    private boolean hasScatteredGroups(List<ColumnReference> keys, ColumnEstimate.Source source) {
+        List<SampledColumn> samples = Lists.transform(
+                keys, key -> Objects.requireNonNull(getColumn(key).sample()));
         boolean hasUnknownNulls = keys.stream().anyMatch(key -> getColumn(key).derived());
         // A join that repeats the table's rows returns the repeats next to each other.
-        return rowCount <= source.rowCount()
+        return rowCount <= MAX_ROWS_PER_SOURCE_ROW * source.rowCount()
+                && rowCount <= MAX_SCATTERED_GROUP_SIZE * countDistinct(keys)
                 && SampledColumn.computeRepeatedFraction(samples, hasUnknownNulls) <= MAX_REPEATED_FRACTION;
+    }
+
+    /** Returns the row count as a fraction of that of the whole table, or aggregate, from which {@code expression} comes. */
+    public double estimateKeptFraction(Expression expression) {
+        return rowCount / estimate(expression).source().unfilteredRowCount();
+    }
+
+    /** Like {@link #getRowSizeBytes}, but a column with few values counts as the dictionary IDs that joins and exchanges copy. */
+    public double estimateCopiedBytes(List<ColumnReference> outputs) {
+        return outputs.stream()
+                .map(this::getColumn)
+                .mapToDouble(column -> column.distinctCount() <= MAX_DICTIONARY_SIZE
+                        ? Math.min(column.sizeBytes(), Long.BYTES)
+                        : column.sizeBytes())
+                .sum();
     }
 
     /** Returns the bytes of a value in an exchange, which packs integers and keeps dictionaries. */

@@ -89,7 +89,7 @@ final class JoinBuilder {
                 vertices,
                 vertex.attachment() == null ? null : vertex,
                 estimator.estimateRowCount(filtered),
-                estimator.estimate(filtered).getRowSizeBytes(Columns.retain(node.getOutputs(), payloadIds)),
+                estimator.estimate(filtered).estimateCopiedBytes(Columns.retain(node.getOutputs(), payloadIds)),
                 getKeyBytes(vertices),
                 findPartitionIds(node),
                 0);

@@ -1,7 +1,9 @@
 package dev.bobbin.planner.logical;
 
 import dev.bobbin.functions.FunctionRegistry;
+import dev.bobbin.functions.kernel.Accumulator;
 import dev.bobbin.functions.kernel.AggregateFunction;
+import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
 import java.util.ArrayList;
@@ -50,6 +52,14 @@ public record Aggregation(
 
     public Aggregation withoutDistinct() {
         return new Aggregation(output, name, arguments, filter, false, orderBy);
+    }
+
+    /** Returns the result for a group in which this call reads no row. */
+    public Expression computeEmptyResult() {
+        Accumulator accumulator = getFunction().createAccumulator();
+        accumulator.ensureGroupCount(1);
+        return new Expression.Literal(
+                output.type(), accumulator.getResults(0, 1).getValue(0));
     }
 
     public AggregateFunction getFunction() {

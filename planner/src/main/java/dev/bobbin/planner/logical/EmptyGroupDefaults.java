@@ -1,7 +1,5 @@
 package dev.bobbin.planner.logical;
 
-import dev.bobbin.core.vector.Value;
-import dev.bobbin.functions.kernel.Accumulator;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import java.util.ArrayList;
@@ -18,16 +16,13 @@ public final class EmptyGroupDefaults {
 
     /** Returns {@code aggregation} with the output that {@link #applyTo} reads, which is null for a missing group. */
     public Aggregation add(Aggregation aggregation) {
-        Accumulator accumulator = aggregation.getFunction().createAccumulator();
-        accumulator.ensureGroupCount(1);
-        Value emptyResult = accumulator.getResults(0, 1).getValue(0);
-        if (Value.isNull(emptyResult)) {
+        Expression emptyResult = aggregation.computeEmptyResult();
+        if (Calls.isNullLiteral(emptyResult)) {
             return aggregation;
         }
         ColumnReference output = aggregation.output();
         ColumnReference nullable = allocator.allocate(output.type());
-        assignments.add(
-                new Assignment(output, Calls.coalesce(nullable, new Expression.Literal(output.type(), emptyResult))));
+        assignments.add(new Assignment(output, Calls.coalesce(nullable, emptyResult)));
         return aggregation.withOutput(nullable);
     }
 

@@ -22,6 +22,7 @@ import dev.bobbin.planner.physical.PhysicalTranslator;
 import dev.bobbin.planner.physical.PlanChecker;
 import dev.bobbin.planner.rewrite.ColumnPruner;
 import dev.bobbin.planner.rewrite.ComputePushdown;
+import dev.bobbin.planner.rewrite.ConditionalAggregateFilters;
 import dev.bobbin.planner.rewrite.ConnectorPushdown;
 import dev.bobbin.planner.rewrite.DistinctAggregationRewriter;
 import dev.bobbin.planner.rewrite.EagerAggregation;
@@ -98,6 +99,9 @@ public final class Optimizer {
                 new Pass("Connector aggregate push-down", ConnectorPushdown::pushAggregates),
                 new Pass("Limit push-down", LimitPushdown::rewrite),
                 new Pass("Connector limit push-down", ConnectorPushdown::pushLimits),
+                new Pass(
+                        "Conditional aggregate filters",
+                        node -> ConditionalAggregateFilters.rewrite(node, outputIds, allocator, simplifier, estimator)),
                 new Pass("Join ordering", node -> new JoinReorderer(estimator).reorder(node, outputIds)),
                 new Pass("Distinct aggregation", new DistinctAggregationRewriter(allocator, estimator)::rewrite),
                 new Pass("Self-join rewrite", node -> SelfJoinRewriter.rewrite(node, estimator)),

@@ -32,6 +32,14 @@ final class JoinTranslator {
     /** A join that returns rows of its build side cannot replicate it, so that side must be clearly smaller. */
     private static final double MIN_OUTER_SWAP_RATIO = 2;
 
+    /** Replaces {@link #MIN_OUTER_SWAP_RATIO} if the left input has at most {@link #MAX_FILTERING_KEPT_FRACTION} of its table's rows. */
+    private static final double MIN_FILTERING_SWAP_RATIO = 0.5;
+
+    private static final double MAX_FILTERING_KEPT_FRACTION = 0.5;
+
+    /** A right input with fewer rows is cheaper to broadcast than to filter. */
+    private static final double MIN_FILTERED_ROW_COUNT = 1_000_000;
+
     /** This many values fill even the most partitions evenly. */
     private static final double MIN_DOMINANT_VALUE_COUNT = 500_000;
 
@@ -89,12 +97,28 @@ final class JoinTranslator {
                 Translated.translate(columns, Expressions.combineConjuncts(residual)),
                 outputs.stream().map(columns::indexOf).toList(),
                 estimator.estimateRowCount(join),
-                partitionHints.isPartitioningReused(join) ? 0 : estimator.estimateUnmatchedFraction(join));
+                estimateUnmatchedFraction(join),
+                0);
+        physical = partitionHints.addHint(join, physical);
         if (estimator.isPartitioned(join)) {
             physical = SubplanMerger.mergeInputs(physical);
         }
         double sizeRatio = getSizeBytes(rightInput, right) / getSizeBytes(leftInput, left);
-        return new Translated(shouldSwap(physical, sizeRatio) ? physical.swapSides() : physical, outputs);
+        if (shouldSwap(join, physical, sizeRatio)) {
+            physical = physical.swapSides()
+                    .withEstimates(
+                            physical.estimatedRowCount(),
+                            join.kind() == JoinKind.FULL
+                                    ? estimateUnmatchedFraction(join.withSides(join.right(), join.left()))
+                                    : 0);
+        }
+        return new Translated(physical, outputs);
+    }
+
+    private double estimateUnmatchedFraction(JoinNode join) {
+        return join.kind() != JoinKind.FULL && partitionHints.isPartitioningReused(join)
+                ? 0
+                : estimator.estimateUnmatchedFraction(join);
     }
 
     /** A key is computed for every row of its side, so one that can fail is used only if there is no other. */
@@ -167,11 +191,22 @@ final class JoinTranslator {
         };
     }
 
-    private static boolean shouldSwap(Join join, double sizeRatio) {
+    private boolean shouldSwap(JoinNode node, Join join, double sizeRatio) {
         if (join.type() == JoinType.INNER || join.type() == JoinType.FULL) {
             return sizeRatio > 1;
         }
-        return !join.type().hasMark() && !join.keys().isEmpty() && sizeRatio > MIN_OUTER_SWAP_RATIO;
+        return !join.type().hasMark()
+                && !join.keys().isEmpty()
+                && sizeRatio > (canLeftKeysFilterRight(node) ? MIN_FILTERING_SWAP_RATIO : MIN_OUTER_SWAP_RATIO);
+    }
+
+    /** Only the keys of a build side become a runtime filter. */
+    private boolean canLeftKeysFilterRight(JoinNode join) {
+        NodeEstimate left = estimator.estimate(join.left());
+        return estimator.estimateRowCount(join.right()) >= Math.max(MIN_FILTERED_ROW_COUNT, left.getRowCount())
+                && join.getEqualities().stream()
+                        .anyMatch(key -> !key.nullsEqual()
+                                && left.estimateKeptFraction(key.left()) <= MAX_FILTERING_KEPT_FRACTION);
     }
 
     private double getSizeBytes(LogicalNode node, Translated translated) {

@@ -116,7 +116,7 @@ record MergedPlan(PlanNode node, List<Integer> firstColumns, List<Integer> secon
                         calls,
                         first.estimatedRowCount(),
                         first.partitionHint(),
-                        first.exchangesRows() || second.exchangesRows()),
+                        first.scatteredGroups() != null ? first.scatteredGroups() : second.scatteredGroups()),
                 findIndexes(Columns.concat(firstKeys, firstCalls), outputs),
                 findIndexes(Columns.concat(secondKeys, secondCalls), outputs)));
     }
@@ -201,7 +201,8 @@ record MergedPlan(PlanNode node, List<Integer> firstColumns, List<Integer> secon
                 Expressions.mapColumns(join.filter(), mapping::get),
                 mapAll(join.outputColumns(), mapping),
                 join.estimatedRowCount(),
-                join.unmatchedFraction());
+                join.unmatchedFraction(),
+                join.repartitionedRowCount());
     }
 
     private static <T> MergedPlan uniteOutputs(List<T> first, List<T> second, Function<List<T>, PlanNode> nodeFactory) {

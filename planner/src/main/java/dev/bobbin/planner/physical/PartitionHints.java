@@ -1,18 +1,21 @@
 package dev.bobbin.planner.physical;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.node.Aggregate;
+import dev.bobbin.plan.node.Join;
 import dev.bobbin.planner.cost.Estimator;
 import dev.bobbin.planner.cost.NodeEstimate;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeNode;
+import dev.bobbin.planner.logical.Equality;
 import dev.bobbin.planner.logical.ExpandNode;
 import dev.bobbin.planner.logical.FilterNode;
+import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.SingleInputNode;
 import dev.bobbin.planner.logical.WindowNode;
 import java.util.BitSet;
 import java.util.Collections;
@@ -27,6 +30,7 @@ import java.util.stream.Stream;
 /**
  * Finds the aggregates whose exchange can also serve the aggregate, window or join above them. Rows that are partitioned by
  * some of an aggregate's keys are grouped by all of them, so the lower exchange can use the keys that both operators have.
+ * It also finds the joins whose exchange can serve the aggregate or window above them.
  */
 final class PartitionHints {
     /** Exchanging fewer groups again costs too little to risk uneven partitions. */
@@ -42,6 +46,8 @@ final class PartitionHints {
     private final BitSet joinedIds = new BitSet();
     private final Set<JoinNode> reusedJoins = Sets.newIdentityHashSet();
     private final Map<Aggregate, Aggregate> hintedAggregates = new HashMap<>();
+    private final IdentityHashMap<JoinNode, Double> repartitionedRowCounts = new IdentityHashMap<>();
+    private final Map<Join, Join> hintedJoins = new HashMap<>();
 
     PartitionHints(LogicalNode root, Estimator estimator) {
         this.estimator = estimator;
@@ -55,19 +61,18 @@ final class PartitionHints {
                 : hintedAggregates.computeIfAbsent(translated, _ -> translated.withPartitionHint(hints.get(aggregate)));
     }
 
+    /** Returns {@code translated} with the {@link Join#repartitionedRowCount} of {@code join}, or of the first equal subtree. */
+    Join addHint(JoinNode join, Join translated) {
+        return repartitionedRowCounts.isEmpty()
+                ? translated
+                : hintedJoins.computeIfAbsent(
+                        translated,
+                        _ -> translated.withRepartitionedRowCount(repartitionedRowCounts.getOrDefault(join, 0.0)));
+    }
+
     /** Returns whether an operator above {@code join} needs no exchange if the join partitions its rows. */
     boolean isPartitioningReused(JoinNode join) {
         return reusedJoins.contains(join);
-    }
-
-    /** Returns whether the hint of {@code aggregate} balances its groups, but not its input rows. */
-    boolean hasSkewedRows(AggregateNode aggregate) {
-        Aggregate.PartitionHint hint = hints.get(aggregate);
-        return hint != null
-                && estimator
-                                .estimate(aggregate.input())
-                                .estimateTopFraction(Lists.transform(hint.keyIndexes(), aggregate.keys()::get))
-                        > MAX_TOP_FRACTION;
     }
 
     /** A partitioning of {@code node} by any of the columns {@code usefulIds} saves an exchange above it. */
@@ -92,7 +97,48 @@ final class PartitionHints {
             case FilterNode _, ComputeNode _, JoinNode _ -> usefulIds;
             default -> new BitSet();
         };
+        if (node instanceof AggregateNode aggregate) {
+            addJoinHint(aggregate.input(), aggregate, aggregate.keys());
+        } else if (node instanceof WindowNode window) {
+            addJoinHint(window.input(), window, window.partitionKeys());
+        }
         node.getInputs().forEach(input -> visitNode(input, inputIds));
+    }
+
+    /** Follows the larger inputs from {@code node} to a join on one of the {@code keys} by which {@code consumer} exchanges its rows. */
+    private void addJoinHint(LogicalNode node, SingleInputNode consumer, List<ColumnReference> keys) {
+        if (node instanceof FilterNode || node instanceof ComputeNode) {
+            addJoinHint(node.getInputs().getFirst(), consumer, keys);
+        } else if (node instanceof JoinNode join
+                && join.kind() != JoinKind.FULL
+                && estimator.estimateRowCount(consumer) >= MIN_GROUP_COUNT) {
+            if (hasBalancedKey(join, keys)) {
+                NodeEstimate input = estimator.estimate(consumer.input());
+                boolean exchangesAllRows = consumer instanceof WindowNode || input.hasScatteredGroups(keys);
+                repartitionedRowCounts.put(
+                        join, exchangesAllRows ? input.getRowCount() : estimator.estimateRowCount(consumer));
+            } else if (!estimator.isPartitioned(join)) {
+                boolean probesRight = join.kind() == JoinKind.INNER
+                        && estimator.estimateRowCount(join.right()) > estimator.estimateRowCount(join.left());
+                addJoinHint(probesRight ? join.right() : join.left(), consumer, keys);
+            }
+        }
+    }
+
+    /** Returns whether the only key of {@code join} is one of {@code keys}, and has no value whose partition would have to be split. */
+    private boolean hasBalancedKey(JoinNode join, List<ColumnReference> keys) {
+        List<Equality> equalities = join.getEqualities();
+        if (equalities.size() != 1) {
+            return false;
+        }
+        Equality key = equalities.getFirst();
+        NodeEstimate left = estimator.estimate(join.left());
+        return (keys.contains(key.left()) || (join.kind() == JoinKind.INNER && keys.contains(key.right())))
+                && !key.nullsEqual()
+                && (join.kind().requiresMatch()
+                        || (join.kind() == JoinKind.LEFT && left.getNullFraction(key.left()) == 0))
+                && left.hasOnlyRareValues(key.left())
+                && estimator.estimate(join.right()).hasOnlyRareValues(key.right());
     }
 
     private List<ColumnReference> choosePartitionKeys(AggregateNode aggregate, BitSet usefulIds) {
@@ -113,11 +159,13 @@ final class PartitionHints {
                         keys.stream().filter(key -> !shared.contains(key)).toList()));
         double topFraction = Math.max(topGroupCount / groupCount, 1 / input.countDistinct(shared));
         if (topFraction > MAX_TOP_FRACTION) {
+            addSingleKeyHint(aggregate, input);
             return keys;
         }
         hints.put(
                 aggregate,
-                new Aggregate.PartitionHint(shared.stream().map(keys::indexOf).toList(), topFraction));
+                new Aggregate.PartitionHint(
+                        shared.stream().map(keys::indexOf).toList(), topFraction, input.estimateTopFraction(shared)));
         return shared;
     }
 
@@ -131,7 +179,10 @@ final class PartitionHints {
                 && valueCount >= MIN_GROUP_COUNT
                 && input.hasOnlyRareValues(key)
                 && input.estimateTopFraction(List.of(key)) <= MAX_NULL_FRACTION) {
-            hints.put(aggregate, new Aggregate.PartitionHint(List.of(keys.indexOf(key)), 1 / valueCount));
+            hints.put(
+                    aggregate,
+                    new Aggregate.PartitionHint(
+                            List.of(keys.indexOf(key)), 1 / valueCount, input.estimateTopFraction(List.of(key))));
         }
     }
 

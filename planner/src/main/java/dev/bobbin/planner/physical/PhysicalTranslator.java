@@ -219,7 +219,11 @@ public final class PhysicalTranslator {
                                 calls,
                                 estimator.estimateRowCount(aggregate),
                                 null,
-                                shouldExchangeRows(aggregate))),
+                                shouldExchangeRows(aggregate)
+                                        ? new Aggregate.ScatteredGroups(estimator
+                                                .estimate(aggregate.input())
+                                                .estimateTopFraction(aggregate.keys()))
+                                        : null)),
                 aggregate.getOutputs());
     }
 
@@ -235,8 +239,7 @@ public final class PhysicalTranslator {
         return !aggregations.isEmpty()
                 && aggregations.stream()
                         .allMatch(aggregation -> Columns.containsAll(keptIds, Columns.getIds(aggregation.arguments())))
-                && estimator.estimate(aggregate.input()).hasScatteredGroups(aggregate.keys())
-                && !partitionHints.hasSkewedRows(aggregate);
+                && estimator.estimate(aggregate.input()).hasScatteredGroups(aggregate.keys());
     }
 
     private Translated translateExpand(ExpandNode expand, BitSet required) {

@@ -38,6 +38,10 @@ public final class DistinctAggregationRewriter {
     private static final double MAX_BRANCHED_GROUP_COUNT = 100_000;
     private static final double MIN_VALUES_PER_ROLLUP_GROUP = 10;
     private static final double MIN_BRANCHED_VALUE_COUNT = 100_000;
+
+    /** Building and probing a larger hash table again costs more than the wider rows of a single read. */
+    private static final double MAX_REPEATED_BUILD_ROW_COUNT = 1_000_000;
+
     private static final Set<Type> SMALL_DOMAIN_TYPES =
             Set.of(SimpleType.BOOLEAN, SimpleType.TINYINT, SimpleType.SMALLINT, SimpleType.DATE);
 
@@ -119,7 +123,13 @@ public final class DistinctAggregationRewriter {
         return Reproducibility.canCopy(input)
                 && !LogicalNodes.anyMatch(input, node -> switch (node) {
                     case ScanNode _, ValuesNode _, FilterNode _, ComputeNode _, UnionNode _ -> false;
-                    case JoinNode join -> join.getEqualities().isEmpty() || estimator.isPartitioned(join);
+                    case JoinNode join ->
+                        join.getEqualities().isEmpty()
+                                || estimator.isPartitioned(join)
+                                || Math.min(
+                                                estimator.estimateRowCount(join.left()),
+                                                estimator.estimateRowCount(join.right()))
+                                        > MAX_REPEATED_BUILD_ROW_COUNT;
                     default -> true;
                 });
     }

@@ -1,11 +1,8 @@
 package dev.bobbin.planner.rewrite;
 
-import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
-import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.planner.cost.Estimator;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Calls;
@@ -39,20 +36,13 @@ public final class NullKeyFilters {
     private final LogicalNode root;
     private final ColumnAllocator allocator;
     private final Estimator estimator;
-    private final Multiset<TableHandle> scanCounts = HashMultiset.create();
+    private final ScanCounts scanCounts;
 
     private NullKeyFilters(LogicalNode root, ColumnAllocator allocator, Estimator estimator) {
         this.root = root;
         this.allocator = allocator;
         this.estimator = estimator;
-        countScans(root);
-    }
-
-    private void countScans(LogicalNode node) {
-        if (node instanceof ScanNode scan) {
-            scanCounts.add(scan.table().getHandle());
-        }
-        node.getInputs().forEach(this::countScans);
+        this.scanCounts = new ScanCounts(root);
     }
 
     public static LogicalNode rewrite(LogicalNode root, ColumnAllocator allocator, Estimator estimator) {
@@ -123,10 +113,7 @@ public final class NullKeyFilters {
     private LogicalNode addFilter(LogicalNode node, ColumnReference column) {
         if (node instanceof AggregateNode aggregate
                 && aggregate.keys().contains(column)
-                && !LogicalNodes.anyMatch(
-                        aggregate,
-                        each -> each instanceof ScanNode scan
-                                && scanCounts.count(scan.table().getHandle()) > 1)
+                && !scanCounts.hasRepeatedTable(aggregate)
                 && LogicalNodes.isDeterministic(aggregate)) {
             LogicalNode input = aggregate.input();
             return aggregate.withInput(

@@ -160,7 +160,7 @@ class OptimizerTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
         SELECT l_partkey, rank() OVER (PARTITION BY l_partkey ORDER BY count(*)) FROM lineitem GROUP BY l_shipdate, l_partkey   | [1]
-        SELECT l_shipmode, rank() OVER (PARTITION BY l_shipmode ORDER BY count(*)) FROM lineitem GROUP BY l_partkey, l_shipmode | []
+        SELECT l_shipmode, rank() OVER (PARTITION BY l_shipmode ORDER BY count(*)) FROM lineitem GROUP BY l_partkey, l_shipmode | [0]
         SELECT count(DISTINCT l_partkey) FROM lineitem GROUP BY ROLLUP (l_shipmode, l_tax)                                      | [2]
         """)
     void lowerAggregateIsPartitionedForTheUpperOperatorIfNoKeyIsHot(String sql, String expectedKeyIndexes) {
@@ -234,7 +234,26 @@ class OptimizerTest {
         """)
     void scatteredSmallGroupsSkipThePartialStep(String keys, String calls, boolean expected) {
         PlanNode plan = plan("SELECT %s FROM lineitem GROUP BY %s".formatted(calls, keys));
-        assertThat(findNodes(plan, Aggregate.class).getFirst().exchangesRows()).isEqualTo(expected);
+        assertThat(findNodes(plan, Aggregate.class).getFirst().scatteredGroups() != null)
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void textWithFewValuesIsJoinedBeforeTheLargestTable() {
+        Join top = findNodes(plan("""
+        SELECT c_mktsegment, l_tax, l_shipdate, l_partkey FROM lineitem JOIN orders ON l_orderkey = o_orderkey
+        JOIN tpch.sf1.customer ON c_custkey = o_custkey / 10"""), Join.class).getFirst();
+        assertThat(findNodes(top.left(), TableScan.class))
+                .extracting(scan -> scan.table().table())
+                .containsExactly("lineitem");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"supplier ON s_suppkey = l_suppkey, 2", "part ON p_partkey = l_partkey, 1"})
+    void onlyASmallJoinIsRepeatedForADistinctCount(String join, int expectedJoinCount) {
+        assertThat(findNodes(
+                        plan("SELECT count(DISTINCT l_orderkey), sum(l_tax) FROM lineitem JOIN " + join), Join.class))
+                .hasSize(expectedJoinCount);
     }
 
     @Test
