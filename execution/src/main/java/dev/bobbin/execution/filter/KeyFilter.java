@@ -3,6 +3,7 @@ package dev.bobbin.execution.filter;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.LongRange;
@@ -23,6 +24,7 @@ public final class KeyFilter {
     /** Null unless the keys are 64-bit. */
     private final @Nullable LongRange range;
 
+    private final @Nullable TextRange textRange;
     private final KeySet keys;
 
     /** {@code parts} hold the keys, which may repeat and be null. */
@@ -32,6 +34,7 @@ public final class KeyFilter {
                         .map(part -> LongRange.of((LongVector) part.flatten()))
                         .reduce(LongRange.EMPTY, LongRange::span)
                 : null;
+        textRange = type instanceof VarcharType ? TextRange.find(parts) : null;
         keys = range != null
                         && KeyBitmap.isApplicable(
                                 range, parts.stream().mapToLong(Vector::size).sum())
@@ -42,6 +45,7 @@ public final class KeyFilter {
     /** {@code parts} hold the words of a saved Bloom filter. */
     public KeyFilter(Type type, int wordCount, List<Batch> parts) {
         range = null;
+        textRange = null;
         keys = new BloomFilter(type, wordCount, parts);
     }
 
@@ -61,17 +65,24 @@ public final class KeyFilter {
 
     /** Returns conjuncts over {@code column} that are true for every key that passes. */
     public List<Expression> getBounds(Expression column) {
-        if (range == null || range.isEmpty()) {
-            return List.of();
+        if (textRange != null) {
+            return createBounds(
+                    column, new Value.BytesValue(textRange.minimum()), new Value.BytesValue(textRange.maximum()));
         }
-        return List.of(
-                createComparison(Operators.GREATER_THAN_OR_EQUAL, column, range.minimum()),
-                createComparison(Operators.LESS_THAN_OR_EQUAL, column, range.maximum()));
+        return range == null || range.isEmpty()
+                ? List.of()
+                : createBounds(column, Value.of(range.minimum()), Value.of(range.maximum()));
     }
 
-    private static Expression createComparison(String operator, Expression column, long bound) {
+    private static List<Expression> createBounds(Expression column, Value minimum, Value maximum) {
+        return List.of(
+                createComparison(Operators.GREATER_THAN_OR_EQUAL, column, minimum),
+                createComparison(Operators.LESS_THAN_OR_EQUAL, column, maximum));
+    }
+
+    private static Expression createComparison(String operator, Expression column, Value bound) {
         return new Expression.Call(
-                operator, List.of(column, new Expression.Literal(column.type(), Value.of(bound))), SimpleType.BOOLEAN);
+                operator, List.of(column, new Expression.Literal(column.type(), bound)), SimpleType.BOOLEAN);
     }
 
     /** Returns a selector over {@code column} for one thread. */
@@ -83,10 +94,12 @@ public final class KeyFilter {
             flags[0] = Buffers.ensureLength(flags[0], values.size());
             tester.test(values, flags[0]);
             int count = Selections.selectNegative(flags[0], values.size(), selectedRows);
+            // A scan prunes by the bounds, so a false positive outside them would pass in only some row groups.
             if (range != null && keys instanceof BloomFilter) {
                 count = retainInRange(values, range, selectedRows, count);
             }
-            return values.mayHaveNulls() ? retainNonNull(values, selectedRows, count) : count;
+            count = values.mayHaveNulls() ? retainNonNull(values, selectedRows, count) : count;
+            return textRange == null ? count : textRange.retainRows(values, selectedRows, count);
         };
     }
 
@@ -104,7 +117,6 @@ public final class KeyFilter {
         };
     }
 
-    /** A scan prunes by the range, so a false positive outside it would pass in some row groups and not in others. */
     private static int retainInRange(Vector values, LongRange bounds, int[] rows, int count) {
         long[] longs = ((LongVector) values.getBase()).values();
         int retainedCount = 0;
