@@ -4,12 +4,17 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Reads and copies byte ranges a word at a time. For the short text of keys this beats the intrinsics' call overhead. */
 public final class ShortBytes {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     /** The length up to which {@link #copy} moves whole words. It may write this many bytes whatever the length. */
     public static final int COPY_BYTES = 32;
+
+    /** {@link #getMask} by byte count. */
+    private static final long[] MASKS =
+            IntStream.rangeClosed(0, Long.BYTES).mapToLong(ShortBytes::getMask).toArray();
 
     private ShortBytes() {}
 
@@ -54,6 +59,27 @@ public final class ShortBytes {
         for (int i = safeCount; i < count; i++) {
             words[i] = readWord(data, starts[i] + offset, byteCount);
         }
+    }
+
+    /** As {@link BytesVector#readPaddedWords}. */
+    static void readPaddedWords(
+            byte[] data, int[] starts, int[] lengths, int count, int offset, long padding, long[] words) {
+        int lastStart = data.length - Long.BYTES - offset;
+        for (int i = 0; i < count; i++) {
+            int byteCount = Math.max(0, Math.min(lengths[i] - offset, Long.BYTES));
+            int start = starts[i];
+            long word = start <= lastStart ? getWord(data, start + offset) : readTail(data, start + offset, byteCount);
+            words[i] = padding ^ ((padding ^ word) & MASKS[byteCount]);
+        }
+    }
+
+    /** Returns the eight bytes from {@code start}, little-endian. */
+    public static long getWord(byte[] data, int start) {
+        return (long) LONGS.get(data, start);
+    }
+
+    static void setWord(byte[] data, int start, long word) {
+        LONGS.set(data, start, word);
     }
 
     /** Writes {@code words[0..count)} to {@code target}, from {@code start} and {@code stride} bytes apart. */

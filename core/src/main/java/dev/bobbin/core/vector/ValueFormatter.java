@@ -15,12 +15,12 @@ import dev.bobbin.core.type.TimeZones;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Writes the text of integers, decimals, dates, times, timestamps, intervals and UUIDs, as clients and casts to VARCHAR
@@ -34,6 +34,9 @@ public final class ValueFormatter {
             .mapToObj(pair -> (pair < 10 ? "0" : "") + pair)
             .collect(Collectors.joining())
             .getBytes(US_ASCII);
+
+    private static final long[] POWERS_OF_TEN =
+            LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
     private ValueFormatter() {}
 
@@ -143,11 +146,19 @@ public final class ValueFormatter {
     public static int writeDate(long epochDay, byte[] buffer, int offset) {
         long date = CivilDates.toCivilDate(epochDay);
         long year = CivilDates.getYear(date);
-        int end = offset;
-        if (year < 0 || year > 9999) {
-            buffer[end++] = (byte) (year < 0 ? '-' : '+');
+        if (year >= 0 && year <= 9999) {
+            long digits = formatEightDigits(year * 10_000 + CivilDates.getMonth(date) * 100L + CivilDates.getDay(date));
+            // The first eight characters are yyyy-MM-.
+            ShortBytes.setWord(
+                    buffer,
+                    offset,
+                    (digits & 0xFFFF_FFFFL) | (digits & 0xFFFFL << 32) << 8 | (long) '-' << 32 | (long) '-' << 56);
+            buffer[offset + 8] = (byte) (digits >>> 48);
+            buffer[offset + 9] = (byte) (digits >>> 56);
+            return offset + 10;
         }
-        end = writeDigits(Math.abs(year), Math.max(4, countDigits(Math.abs(year))), buffer, end);
+        buffer[offset] = (byte) (year < 0 ? '-' : '+');
+        int end = writeDigits(Math.abs(year), Math.max(4, countDigits(Math.abs(year))), buffer, offset + 1);
         end = writeField('-', CivilDates.getMonth(date), buffer, end);
         return writeField('-', CivilDates.getDay(date), buffer, end);
     }
@@ -214,13 +225,21 @@ public final class ValueFormatter {
     }
 
     private static int countDigits(long magnitude) {
-        return LongMath.log10(magnitude | 1, RoundingMode.FLOOR) + 1;
+        // 1233 / 4096 approximates log10(2), so the estimate is the digit count or one less.
+        int estimate = (Long.SIZE - Long.numberOfLeadingZeros(magnitude | 1)) * 1233 >>> 12;
+        return estimate + (int) ((POWERS_OF_TEN[estimate] - 1 - (magnitude | 1)) >>> 63);
     }
 
     private static int writeDigits(long magnitude, int digitCount, byte[] buffer, int offset) {
         long remaining = magnitude;
         int index = offset + digitCount;
-        for (; index > offset + 1; index -= 2) {
+        // The unsigned comparisons keep the JIT from splitting and unrolling loops that run only a few times.
+        for (; Integer.compareUnsigned(index, offset + Long.BYTES) >= 0; index -= Long.BYTES) {
+            long quotient = remaining / 100_000_000;
+            ShortBytes.setWord(buffer, index - Long.BYTES, formatEightDigits(remaining - quotient * 100_000_000));
+            remaining = quotient;
+        }
+        for (; Integer.compareUnsigned(index, offset + 1) > 0; index -= 2) {
             long quotient = remaining / 100;
             int pair = (int) (remaining - quotient * 100);
             buffer[index - 2] = DIGIT_PAIRS[2 * pair];
@@ -231,6 +250,16 @@ public final class ValueFormatter {
             buffer[offset] = (byte) ('0' + remaining % 10);
         }
         return offset + digitCount;
+    }
+
+    /** Returns the characters of {@code value}, which is below 10^8, little-endian. Each step divides all lanes by a multiplication. */
+    private static long formatEightDigits(long value) {
+        long upperHalf = value * 109_951_163 >>> 40;
+        long halves = upperHalf | (value - upperHalf * 10_000) << 32;
+        long upperPairs = (halves * 10_486 >>> 20) & 0x7F_0000_007FL;
+        long pairs = upperPairs | (halves - upperPairs * 100) << 16;
+        long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+        return tens | (pairs - tens * 10) << 8 | 0x3030_3030_3030_3030L;
     }
 
     private static int writeAscii(String text, byte[] buffer, int offset) {

@@ -3,6 +3,7 @@ package dev.bobbin.core.type;
 import static dev.bobbin.core.type.SimpleType.DATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.math.LongMath;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.ValueFormatter;
 import java.math.BigDecimal;
@@ -10,6 +11,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -23,6 +25,23 @@ class TemporalValueTest {
         assertThat(ValueFormatter.format(DATE, Value.of(epochDay))).isEqualTo(date.toString());
         assertThat(CivilDates.toEpochDay(date.getYear(), date.getMonthValue(), date.getDayOfMonth()))
                 .isEqualTo(epochDay);
+    }
+
+    @Test
+    void datesAroundTheYearsOfFourDigitsMatchTheJdk() {
+        for (LocalDate date = LocalDate.of(-2, 1, 1); date.getYear() < 10_002; date = date.plusDays(97)) {
+            assertThat(ValueFormatter.format(DATE, Value.of(date.toEpochDay()))).isEqualTo(date.toString());
+        }
+    }
+
+    @Property(seed = "1")
+    void integersOfEveryLengthMatchTheJdk(@ForAll Random random, @ForAll @IntRange(max = 18) int exponent) {
+        long power = LongMath.pow(10, exponent);
+        for (long value :
+                new long[] {power - 1, -power, random.nextLong(power), random.nextLong(), Long.highestOneBit(power)}) {
+            assertThat(ValueFormatter.format(SimpleType.BIGINT, Value.of(value)))
+                    .isEqualTo(Long.toString(value));
+        }
     }
 
     @Property(seed = "1")
