@@ -3,6 +3,7 @@ package dev.bobbin.core.buffer;
 import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.BytesVector;
 import dev.bobbin.core.vector.DictionaryVector;
+import dev.bobbin.core.vector.LongRange;
 import dev.bobbin.core.vector.ShortBytes;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.core.vector.VectorGatherer;
@@ -75,16 +76,11 @@ final class TextPacker implements ColumnPacker {
         }
         BytesVector text = nullLane.getFiller().fillText(source);
         int[] rowLengths = text.lengths();
-        int maxLength = 0;
-        long totalLength = 0;
-        for (int row = 0; row < rowCount; row++) {
-            values[row] = rowLengths[row];
-            maxLength = Math.max(maxLength, rowLengths[row]);
-            totalLength += rowLengths[row];
-        }
-        lengthLane.write(values);
-        if (maxLength <= Math.min(MAX_INLINE_BYTES, totalLength / rowCount + MAX_AVERAGE_PADDING_BYTES)) {
-            writeInline(text, rowLengths, maxLength, totalLength == (long) maxLength * rowCount, values);
+        LongRange lengthRange = text.findLengthRange();
+        lengthLane.write(Buffers.widen(rowLengths, rowCount, values));
+        long averageLength = Buffers.sum(rowLengths, rowCount) / rowCount;
+        if (lengthRange.maximum() <= Math.min(MAX_INLINE_BYTES, averageLength + MAX_AVERAGE_PADDING_BYTES)) {
+            writeInline(text, (int) lengthRange.minimum(), (int) lengthRange.maximum(), values);
             return;
         }
         for (int row = 0; row < rowCount; row++) {
@@ -93,8 +89,7 @@ final class TextPacker implements ColumnPacker {
         offsetLane.write(values);
     }
 
-    private void writeInline(
-            BytesVector text, int[] rowLengths, int maxLength, boolean hasEqualLengths, long[] values) {
+    private void writeInline(BytesVector text, int minLength, int maxLength, long[] values) {
         int wordCount = Math.ceilDiv(maxLength, Long.BYTES);
         inlineWordCount = Math.max(inlineWordCount, wordCount);
         for (int index = 0; index < wordCount; index++) {
@@ -102,22 +97,12 @@ final class TextPacker implements ColumnPacker {
                 inlineLanes.add(words.createBitLane());
             }
             int offset = index * Long.BYTES;
-            if (hasEqualLengths) {
+            if (minLength == maxLength) {
                 text.readWords(offset, Math.min(Long.BYTES, maxLength - offset), values);
             } else {
-                readWords(text, rowLengths, offset, values);
+                text.readPaddedWords(offset, minLength, 0, values);
             }
             inlineLanes.get(index).write(values);
-        }
-    }
-
-    private static void readWords(BytesVector text, int[] rowLengths, int byteOffset, long[] values) {
-        byte[] source = text.data();
-        int[] rowStarts = text.starts();
-        int rowCount = text.size();
-        for (int row = 0; row < rowCount; row++) {
-            values[row] =
-                    ShortBytes.readWord(source, rowStarts[row] + byteOffset, Math.max(0, rowLengths[row] - byteOffset));
         }
     }
 

@@ -34,7 +34,7 @@ final class AlphabetCodec {
     }
 
     /** Returns false, after writing anything, if a byte that varies is not ASCII. {@code longestRow} has the maximum length. */
-    boolean tryWrite(BytesVector text, int longestRow, boolean hasEqualLengths, ByteSink sink) {
+    boolean tryWrite(BytesVector text, int longestRow, long minLength, ByteSink sink) {
         words = Buffers.ensureLength(words, text.size());
         codes = Buffers.ensureLength(codes, text.size());
         for (int start = sink.size(); ; sink.setSize(start)) {
@@ -44,9 +44,9 @@ final class AlphabetCodec {
             for (int offset = 0; complete && offset < text.lengths()[longestRow]; offset += Long.BYTES) {
                 int byteCount = Math.min(Long.BYTES, text.lengths()[longestRow] - offset);
                 long reference = ShortBytes.readWord(text.data(), text.starts()[longestRow] + offset, byteCount);
-                long differences = hasEqualLengths
+                long differences = offset + byteCount <= minLength
                         ? loadWords(text, offset, byteCount, reference)
-                        : loadPaddedWords(text, offset, reference);
+                        : loadPaddedWords(text, offset, minLength, reference);
                 long varyingBytes = Alphabet.markNonZeroBytes(differences);
                 if (((reference | differences) & varyingBytes & Alphabet.BYTE_SIGNS) != 0) {
                     return false;
@@ -71,15 +71,9 @@ final class AlphabetCodec {
     }
 
     /** Like {@link #loadWords}, and takes the bytes after a value's end from {@code reference}. */
-    private long loadPaddedWords(BytesVector text, int offset, long reference) {
-        long differences = 0;
-        for (int i = 0; i < text.size(); i++) {
-            int byteCount = Math.min(Long.BYTES, Math.max(0, text.lengths()[i] - offset));
-            words[i] = ShortBytes.readWord(text.data(), text.starts()[i] + offset, byteCount)
-                    | (reference & ~ShortBytes.getMask(byteCount));
-            differences |= words[i] ^ reference;
-        }
-        return differences;
+    private long loadPaddedWords(BytesVector text, int offset, long minLength, long reference) {
+        text.readPaddedWords(offset, minLength, reference, words);
+        return Buffers.findDifferentBits(words, text.size(), reference);
     }
 
     /** Returns false if it had to extend the alphabet instead. */
@@ -117,7 +111,7 @@ final class AlphabetCodec {
         int byteCount = Math.min(Long.BYTES, text.findCommonLength() - widestOffset);
         var _ = byteCount > 0
                 ? loadWords(text, widestOffset, byteCount, widestReference)
-                : loadPaddedWords(text, widestOffset, widestReference);
+                : loadPaddedWords(text, widestOffset, 0, widestReference);
         var _ = tryEncodeWords(count, widestVaryingBytes, keys);
         return alphabet.getWidth(widestVaryingBytes);
     }

@@ -54,6 +54,9 @@ final class TextEncoder {
 
     private long[] words = new long[0];
     private byte[] compressed = new byte[0];
+    private int[] prefixLengths = new int[0];
+    private int[] suffixStarts = new int[0];
+    private int[] suffixLengths = new int[0];
 
     TextEncoder() {
         this(EnumSet.allOf(TextForm.class), ChoiceSchedule.INITIAL_DELAY_COUNT);
@@ -189,15 +192,14 @@ final class TextEncoder {
             return false;
         }
         lengthEncoder.write(words, text.size(), sink);
-        return alphabet.tryWrite(
-                text, Ints.indexOf(text.lengths(), (int) range.maximum()), range.minimum() == range.maximum(), sink);
+        return alphabet.tryWrite(text, Ints.indexOf(text.lengths(), (int) range.maximum()), range.minimum(), sink);
     }
 
     private boolean tryWriteSplit(BytesVector text, ByteSink sink) {
         int count = text.size();
-        int[] prefixLengths = new int[count];
-        int[] suffixStarts = new int[count];
-        int[] suffixLengths = new int[count];
+        prefixLengths = Buffers.ensureLength(prefixLengths, count);
+        suffixStarts = Buffers.ensureLength(suffixStarts, count);
+        suffixLengths = Buffers.ensureLength(suffixLengths, count);
         for (int row = 0; row < count; row++) {
             int start = text.starts()[row];
             int end = start + text.lengths()[row];
@@ -217,14 +219,15 @@ final class TextEncoder {
 
     /** Returns the position after the last byte below '0', such as a space, slash or hyphen, or else {@code start}. */
     private static int findSuffixStart(byte[] data, int start, int end) {
-        for (int wordEnd = end; wordEnd > start; wordEnd -= Long.BYTES) {
-            int byteCount = Math.min(Long.BYTES, wordEnd - start);
-            // The padding of a short word becomes separators before start.
-            long word =
-                    ShortBytes.readWord(data, wordEnd - byteCount, byteCount) << (Long.SIZE - Byte.SIZE * byteCount);
+        // The unsigned comparison keeps the JIT from splitting and unrolling a loop that runs only a few times.
+        for (int skippedBytes = 0; Integer.compareUnsigned(skippedBytes, end - start) < 0; skippedBytes += Long.BYTES) {
+            int wordEnd = end - skippedBytes;
+            long word = wordEnd >= Long.BYTES
+                    ? ShortBytes.getWord(data, wordEnd - Long.BYTES)
+                    : ShortBytes.readWord(data, 0, wordEnd) << (Long.SIZE - Byte.SIZE * wordEnd);
             long separators = ~(((word & (BYTE_ONES * 0x7F)) + BYTE_ONES * (0x80 - '0')) | word) & (BYTE_ONES << 7);
             if (separators != 0) {
-                return wordEnd - Long.numberOfLeadingZeros(separators) / Byte.SIZE;
+                return Math.max(start, wordEnd - (Long.numberOfLeadingZeros(separators) >>> 3));
             }
         }
         return start;

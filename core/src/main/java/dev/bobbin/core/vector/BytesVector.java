@@ -66,6 +66,31 @@ public final class BytesVector extends FlatVector {
         }
     }
 
+    /** Returns the range of the lengths of all rows, null ones included. */
+    public LongRange findLengthRange() {
+        int size = size();
+        int minLength = Integer.MAX_VALUE;
+        int maxLength = 0;
+        for (int row = 0; row < size; row++) {
+            minLength = Math.min(minLength, lengths[row]);
+            maxLength = Math.max(maxLength, lengths[row]);
+        }
+        return new LongRange(minLength, maxLength);
+    }
+
+    /**
+     * Writes the 8 bytes of each row from {@code offset}. Those after a row's end are taken from {@code padding}.
+     *
+     * @param minLength at most the length of any row
+     */
+    public void readPaddedWords(int offset, long minLength, long padding, long[] target) {
+        if (offset + Long.BYTES <= minLength) {
+            readWords(offset, Long.BYTES, target);
+        } else {
+            ShortBytes.readPaddedWords(data, starts, lengths, size(), offset, padding, target);
+        }
+    }
+
     public byte[] getBytes(int row) {
         return Arrays.copyOfRange(data, starts[row], starts[row] + lengths[row]);
     }

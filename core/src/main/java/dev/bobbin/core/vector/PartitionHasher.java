@@ -12,6 +12,9 @@ import java.util.List;
 public final class PartitionHasher {
     public static final int SLOT_BITS = 14;
     public static final int TAIL_BYTES = 3;
+    /** More bytes of each text of a batch would not stay in the cache between the passes over its rows. */
+    private static final int MAX_COLUMNAR_BYTES = 64;
+
     private static final int SLOT_SHIFT = Long.SIZE - SLOT_BITS;
     private static final long SLOT_MASK = -1L << SLOT_SHIFT;
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -97,9 +100,7 @@ public final class PartitionHasher {
         int count = text.size();
         int headLength = text.findCommonLength() - TAIL_BYTES;
         if (headLength < 0) {
-            for (int row = 0; row < count; row++) {
-                hashes[row] = hashText(text.data(), text.starts()[row], text.lengths()[row]);
-            }
+            hashUnequalTexts(text, hashes);
             return;
         }
         words = Buffers.ensureLength(words, count);
@@ -122,10 +123,33 @@ public final class PartitionHasher {
         }
     }
 
-    private static long hashText(byte[] data, int start, int length) {
+    /** Mixes the words that every head has for all rows at a time, in loops that vectorize, and then the rest of each row. */
+    private void hashUnequalTexts(BytesVector text, long[] hashes) {
+        int count = text.size();
+        byte[] data = text.data();
+        int[] starts = text.starts();
+        int[] lengths = text.lengths();
+        words = Buffers.ensureLength(words, count);
+        for (int row = 0; row < count; row++) {
+            hashes[row] = getHeadSeed(Math.max(0, lengths[row] - TAIL_BYTES));
+        }
+        long minHeadLength = text.findLengthRange().minimum() - TAIL_BYTES;
+        int offset = 0;
+        for (; offset + Long.BYTES <= Math.min(minHeadLength, MAX_COLUMNAR_BYTES); offset += Long.BYTES) {
+            text.readWords(offset, Long.BYTES, words);
+            mixHeadWords(words, -1, count, hashes);
+        }
+        for (int row = 0; row < count; row++) {
+            hashes[row] = finishTextHash(hashes[row], data, starts[row] + offset, lengths[row] - offset);
+        }
+    }
+
+    /** Adds the last {@code length} bytes of a text to {@code headHash}, which covers whole words of its head. */
+    private static long finishTextHash(long headHash, byte[] data, int start, int length) {
         int headLength = Math.max(0, length - TAIL_BYTES);
-        long hash = getHeadSeed(headLength);
-        for (int offset = 0; offset < headLength; offset += Long.BYTES) {
+        long hash = headHash;
+        // The unsigned comparison keeps the JIT from splitting and unrolling a loop that runs only a few times.
+        for (int offset = 0; Integer.compareUnsigned(offset, headLength) < 0; offset += Long.BYTES) {
             hash = mixHeadWord(hash, ShortBytes.readWord(data, start + offset, headLength - offset));
         }
         long tail = ShortBytes.readWord(data, start + headLength, length - headLength);

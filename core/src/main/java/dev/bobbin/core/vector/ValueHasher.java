@@ -159,12 +159,12 @@ public final class ValueHasher {
 
     public static long hashBytes(byte[] data, int start, int length) {
         long hash = length * MULTIPLIER;
-        int end = start + length;
-        int index = start;
-        for (; index + Long.BYTES <= end; index += Long.BYTES) {
+        int wordsEnd = start + (length & -Long.BYTES);
+        // The unsigned comparison keeps the JIT from splitting and unrolling a loop that runs only a few times.
+        for (int index = start; Integer.compareUnsigned(index, wordsEnd) < 0; index += Long.BYTES) {
             hash = mixWord(hash, (long) LONGS.get(data, index));
         }
-        return hashLong(hash ^ ShortBytes.readWord(data, index, end - index));
+        return hashLong(hash ^ ShortBytes.readWord(data, wordsEnd, length & (Long.BYTES - 1)));
     }
 
     public static long combine(long previousHash, long hash) {

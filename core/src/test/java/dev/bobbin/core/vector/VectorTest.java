@@ -12,6 +12,8 @@ import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -106,6 +108,41 @@ class VectorTest {
                     .containsExactly(
                             ValueHasher.hashBytes(data, 0, length), ValueHasher.hashBytes(data, length, length));
         }
+    }
+
+    /** A single row has a common length, and so takes other loops. The last value ends with the array. */
+    @Property(tries = 300, seed = "4")
+    void textsOfUnequalLengthsAreReadAndHashedLikeSingleRows(@ForAll Random random) {
+        int minLength = random.nextInt(90);
+        int[] lengths =
+                random.ints(20, minLength, minLength + random.nextInt(2, 30)).toArray();
+        int[] starts = new int[lengths.length];
+        byte[] data = new byte[Buffers.fillPrefixSums(lengths, lengths.length, 0, starts)];
+        random.nextBytes(data);
+        BytesVector texts = new BytesVector(lengths.length, data, starts, lengths, null);
+        int offset = random.nextInt(minLength + 30);
+        long padding = random.nextLong();
+
+        long[] words = new long[lengths.length];
+        texts.readPaddedWords(offset, texts.findLengthRange().minimum(), padding, words);
+        long[][] hashes = computeBothHashes(texts);
+
+        for (int row = 0; row < lengths.length; row++) {
+            ByteBuffer padded = ByteBuffer.allocate(200).order(ByteOrder.LITTLE_ENDIAN);
+            assertThat(words[row])
+                    .isEqualTo(padded.putLong(offset, padding)
+                            .put(texts.getBytes(row))
+                            .getLong(offset));
+            assertThat(new long[][] {{hashes[0][row]}, {hashes[1][row]}})
+                    .isDeepEqualTo(computeBothHashes(texts.slice(row, 1)));
+        }
+    }
+
+    private static long[][] computeBothHashes(Vector texts) {
+        long[][] hashes = new long[2][texts.size()];
+        ValueHasher.hashColumn(SimpleType.VARBINARY, texts, hashes[0]);
+        new PartitionHasher().hashColumn(SimpleType.VARBINARY, texts, hashes[1]);
+        return hashes;
     }
 
     @Test
