@@ -43,6 +43,7 @@ final class HyperLogLogAccumulator extends FlatAccumulator {
     private int[] entryCounts = new int[0];
     private byte[] @Nullable [] registers = new byte[0][];
     private long[] hashes = new long[0];
+    private int[] rows = new int[0];
     private long arrayBytes;
 
     HyperLogLogAccumulator(Type type) {
@@ -66,17 +67,38 @@ final class HyperLogLogAccumulator extends FlatAccumulator {
                 : null;
         hashes = Buffers.ensureLength(hashes, values.size());
         PortableHash.hashAll(type, values, hashes);
-        boolean[] nulls = values.nulls();
-        for (int row = 0; row < arguments.rowCount(); row++) {
-            if ((nulls != null && nulls[row]) || (errors != null && errors.isNull(row))) {
-                continue;
-            }
+        rows = Buffers.ensureLength(rows, values.size());
+        Buffers.fillSequence(rows, 0, values.size());
+        int count = NonNullRows.retainRows(values, rows, values.size());
+        count = errors == null ? count : NonNullRows.retainRows(errors, rows, count);
+        int sparseCount = addToDenseGroups(groupIds, count);
+        for (int i = 0; i < sparseCount; i++) {
+            int row = rows[i];
             int groupId = groupIds[row];
             if (precisions[groupId] == 0) {
                 precisions[groupId] = getPrecision(errors == null ? DEFAULT_STANDARD_ERROR : errors.values()[row]);
             }
             addEntry(groupId, HyperLogLogFormat.createEntry(hashes[row]));
         }
+    }
+
+    /** Adds those of {@code rows[0..count)} whose group has registers. It keeps the others in {@code rows}, and returns their count. */
+    private int addToDenseGroups(int[] groupIds, int count) {
+        byte[] @Nullable [] groupRegisters = registers;
+        byte[] groupPrecisions = precisions;
+        long[] rowHashes = hashes;
+        int[] selectedRows = rows;
+        int sparseCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = selectedRows[i];
+            byte[] dense = groupRegisters[groupIds[row]];
+            if (dense == null) {
+                selectedRows[sparseCount++] = row;
+            } else {
+                HyperLogLogFormat.addHash(dense, groupPrecisions[groupIds[row]], rowHashes[row]);
+            }
+        }
+        return sparseCount;
     }
 
     private static byte getPrecision(double standardError) {

@@ -20,6 +20,7 @@ final class HyperLogLogFormat {
     private static final int PREFIX_BIT_COUNT = 26;
     private static final int ZERO_COUNT_MASK = -1 >>> PREFIX_BIT_COUNT;
     private static final int MAX_DISTANCE = 15;
+    private static final long BYTE_ONES = 0x0101_0101_0101_0101L;
 
     private HyperLogLogFormat() {}
 
@@ -46,6 +47,13 @@ final class HyperLogLogFormat {
                 ? PREFIX_BIT_COUNT - precision + (entry & ZERO_COUNT_MASK)
                 : Integer.numberOfLeadingZeros(remainingBits);
         registers[index] = (byte) Math.max(registers[index], zeroCount + 1);
+    }
+
+    /** Equals {@code addEntry(registers, createEntry(hash))}. With {@code precision}, the index need not wait for the array's length. */
+    static void addHash(byte[] registers, int precision, long hash) {
+        int index = (int) (hash >>> -precision);
+        int rank = Long.numberOfLeadingZeros(hash << precision | 1L << (precision - 1)) + 1;
+        registers[index] = (byte) Math.max(registers[index], rank);
     }
 
     static boolean isDense(Slice sketch) {
@@ -79,10 +87,12 @@ final class HyperLogLogFormat {
     /** Raises each of {@code registers} to at least that of {@code denseSketch}. */
     static void mergeRegisters(Slice denseSketch, byte[] registers) {
         int minimum = denseSketch.getByte(2);
-        for (int index = 0; index < registers.length; index += 2) {
-            int distances = denseSketch.getUnsignedByte(DENSE_HEADER_BYTES + index / 2);
-            registers[index] = (byte) Math.max(registers[index], minimum + (distances >>> 4));
-            registers[index + 1] = (byte) Math.max(registers[index + 1], minimum + (distances & MAX_DISTANCE));
+        Slice registerWords = Slices.wrappedBuffer(registers);
+        for (int index = 0; index < registers.length; index += Long.BYTES) {
+            long distances = unpackNibbles(denseSketch.getUnsignedInt(DENSE_HEADER_BYTES + index / 2));
+            long others = distances + minimum * BYTE_ONES;
+            long word = registerWords.getLong(index);
+            registerWords.setLong(index, word ^ ((word ^ others) & markAtLeast(others, word)));
         }
         int indexesOffset = getIndexesOffset(registers.length);
         int overflowCount = denseSketch.getUnsignedShort(indexesOffset - Short.BYTES);
@@ -94,25 +104,26 @@ final class HyperLogLogFormat {
     }
 
     static Slice writeRegisters(byte[] registers) {
+        Slice registerWords = Slices.wrappedBuffer(registers);
         int minimum = Byte.MAX_VALUE;
-        for (byte register : registers) {
-            minimum = Math.min(minimum, register);
+        for (int index = 0; minimum > 0 && index < registers.length; index++) {
+            minimum = Math.min(minimum, registers[index]);
         }
         int limit = minimum + MAX_DISTANCE;
+        long limits = limit * BYTE_ONES;
         int overflowCount = 0;
-        for (byte register : registers) {
-            overflowCount += (limit - register) >>> 31;
+        for (int index = 0; index < registers.length; index += Long.BYTES) {
+            overflowCount += Long.bitCount(~markAtLeast(limits, registerWords.getLong(index)) & BYTE_ONES);
         }
         int indexesOffset = getIndexesOffset(registers.length);
         int remaindersOffset = indexesOffset + Short.BYTES * overflowCount;
         Slice sketch = allocateSketch(
                 DENSE_TAG, Integer.numberOfTrailingZeros(registers.length), remaindersOffset + overflowCount);
         sketch.setByte(2, minimum);
-        for (int index = 0; index < registers.length; index += 2) {
-            sketch.setByte(
-                    DENSE_HEADER_BYTES + index / 2,
-                    (Math.min(registers[index], limit) - minimum) << 4
-                            | (Math.min(registers[index + 1], limit) - minimum));
+        for (int index = 0; index < registers.length; index += Long.BYTES) {
+            long word = registerWords.getLong(index);
+            long capped = word ^ ((word ^ limits) & markAtLeast(word, limits));
+            sketch.setInt(DENSE_HEADER_BYTES + index / 2, packNibbles(capped - minimum * BYTE_ONES));
         }
         sketch.setShort(indexesOffset - Short.BYTES, overflowCount);
         for (int index = 0, count = 0; count < overflowCount; index++) {
@@ -122,6 +133,24 @@ final class HyperLogLogFormat {
             }
         }
         return sketch;
+    }
+
+    /** Returns 0xFF in each byte in which {@code left} is at least {@code right}. All their bytes are below 128. */
+    private static long markAtLeast(long left, long right) {
+        return ((((left | BYTE_ONES << 7) - right) >>> 7) & BYTE_ONES) * 0xFF;
+    }
+
+    /** Joins each two bytes of {@code distances} into one, with the first in the high four bits. */
+    private static int packNibbles(long distances) {
+        long pairs = (distances << 4 | distances >>> 8) & 0x00FF_00FF_00FF_00FFL;
+        long fours = (pairs | pairs >>> 8) & 0x0000_FFFF_0000_FFFFL;
+        return (int) (fours | fours >>> 16);
+    }
+
+    private static long unpackNibbles(long packed) {
+        long fours = (packed | packed << 16) & 0x0000_FFFF_0000_FFFFL;
+        long pairs = (fours | fours << 8) & 0x00FF_00FF_00FF_00FFL;
+        return (pairs >>> 4 | pairs << 8) & (MAX_DISTANCE * BYTE_ONES);
     }
 
     private static int getIndexesOffset(int registerCount) {

@@ -1,5 +1,6 @@
 package dev.bobbin.functions.aggregate;
 
+import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.ConstantVector;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Vector;
@@ -35,6 +36,21 @@ final class NonNullRows {
             }
         }
         return compactor.gather(values, rows, count).flatten();
+    }
+
+    /** Removes those of {@code rows[0..count)} in which {@code column} is null, and returns the remaining count. */
+    static int retainRows(Vector column, int[] rows, int count) {
+        if (!column.mayHaveNulls()) {
+            return count;
+        }
+        boolean[] nulls = column instanceof FlatVector flat ? flat.nulls() : null;
+        int retainedCount = 0;
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            rows[retainedCount] = row;
+            retainedCount += 1 - Buffers.toInt(nulls == null ? column.isNull(row) : nulls[row]);
+        }
+        return retainedCount;
     }
 
     static boolean isConstantNull(Vector column) {

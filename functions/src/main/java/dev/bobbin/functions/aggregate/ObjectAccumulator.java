@@ -1,7 +1,11 @@
 package dev.bobbin.functions.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.functions.kernel.Accumulator;
@@ -45,16 +49,21 @@ public final class ObjectAccumulator extends FlatAccumulator {
 
     private final Definition definition;
     private @Nullable State[] states = new State[0];
+    private long[] groupSizes = new long[0];
     private long stateSizeBytes;
+    private int[] rows = new int[0];
+    private int[] updatedGroups = new int[0];
+    private int updatedCount;
 
     private ObjectAccumulator(Definition definition) {
-        super(Long.BYTES);
+        super(2 * Long.BYTES);
         this.definition = definition;
     }
 
     @Override
     void resize(int oldCapacity, int newCapacity) {
         states = Arrays.copyOf(states, newCapacity);
+        groupSizes = Arrays.copyOf(groupSizes, newCapacity);
     }
 
     @Override
@@ -63,41 +72,54 @@ public final class ObjectAccumulator extends FlatAccumulator {
         Arrays.setAll(
                 columns,
                 i -> new Elements(definition.argumentTypes().get(i), arguments.getColumn(i), 0, arguments.rowCount()));
-        for (int row = 0; row < arguments.rowCount(); row++) {
-            boolean hasNull = false;
-            for (Elements column : columns) {
-                hasNull |= column.isNull(row);
-            }
-            if (!hasNull) {
-                State state = startUpdate(groupIds[row]);
-                state.add(columns, row);
-                stateSizeBytes += state.getSizeBytes();
-            }
+        updatedGroups = Ints.ensureCapacity(updatedGroups, updatedCount + arguments.rowCount(), 0);
+        rows = Buffers.fillSequence(Buffers.ensureLength(rows, arguments.rowCount()), 0, arguments.rowCount());
+        int count = arguments.rowCount();
+        for (Vector column : arguments.columns()) {
+            count = NonNullRows.retainRows(column, rows, count);
         }
+        for (int i = 0; i < count; i++) {
+            startUpdate(groupIds[rows[i]]).add(columns, rows[i]);
+        }
+        finishUpdates();
     }
 
     @Override
     public void merge(int[] groupIds, Vector partialStates) {
         Elements column = new Elements(definition.stateType(), partialStates, 0, partialStates.size());
+        updatedGroups = Ints.ensureCapacity(updatedGroups, updatedCount + column.size(), 0);
         for (int row = 0; row < column.size(); row++) {
             if (!column.isNull(row)) {
-                State state = startUpdate(groupIds[row]);
-                state.merge(column, row);
-                stateSizeBytes += state.getSizeBytes();
+                startUpdate(groupIds[row]).merge(column, row);
             }
         }
+        finishUpdates();
     }
 
-    /** Returns a group's state, whose size the caller adds back after the update. */
+    /** Returns a group's state, whose size is not counted until {@link #finishUpdates}. */
     private State startUpdate(int groupId) {
         State state = states[groupId];
         if (state == null) {
             state = definition.stateFactory().get();
             states[groupId] = state;
-        } else {
-            stateSizeBytes -= state.getSizeBytes();
         }
+        long sizeBytes = groupSizes[groupId];
+        // A negative size marks a listed group. Whether a group is listed is unpredictable, so this has no branch.
+        updatedGroups[updatedCount] = groupId;
+        updatedCount += (int) (~sizeBytes >>> 63);
+        stateSizeBytes -= sizeBytes & ~(sizeBytes >> 63);
+        groupSizes[groupId] = -1;
         return state;
+    }
+
+    /** Measures each updated state once for each batch, because that reads several of its objects. */
+    private void finishUpdates() {
+        for (int i = 0; i < updatedCount; i++) {
+            int groupId = updatedGroups[i];
+            groupSizes[groupId] = requireNonNull(states[groupId]).getSizeBytes();
+            stateSizeBytes += groupSizes[groupId];
+        }
+        updatedCount = 0;
     }
 
     @Override

@@ -164,6 +164,26 @@ class AccumulatorTest {
     }
 
     @Test
+    void sizeOfObjectStatesDoesNotDependOnTheBatchSize() {
+        AggregateFunction function = FunctionRegistry.getAggregate("approx_percentile", List.of(DOUBLE, DOUBLE));
+        SplittableRandom random = new SplittableRandom(1);
+        Batch input = new Batch(
+                ROW_COUNT, createColumn(DOUBLE, random), createColumn(new Literal(DOUBLE, Value.of(0.9)), random));
+        int[] groupIds = random.ints(ROW_COUNT, 0, 20).toArray();
+        Accumulator expected = createAccumulator(function, 20);
+        for (int row = 0; row < ROW_COUNT; row++) {
+            expected.addToGroup(groupIds[row], input.slice(row, 1));
+        }
+
+        Accumulator batched = createAccumulator(function, 20);
+        batched.add(groupIds, input);
+
+        assertThat(batched.getSizeBytes()).isEqualTo(expected.getSizeBytes()).isBetween(400_000L, 800_000L);
+        assertThat(batched.getStates(7, 1).getValue(0))
+                .isEqualTo(expected.getStates(7, 1).getValue(0));
+    }
+
+    @Test
     void leastLongIsAMaximumAndNoEmptyGroup() {
         Value least = Value.of(Long.MIN_VALUE);
         Vector keys = Vector.of(BIGINT, List.of(least, least, Value.of(5), Value.NULL));

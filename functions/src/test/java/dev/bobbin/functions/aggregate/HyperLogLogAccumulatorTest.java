@@ -12,8 +12,10 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.functions.kernel.Accumulator;
 import io.airlift.slice.XxHash64;
 import io.airlift.stats.cardinality.HyperLogLog;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +63,48 @@ class HyperLogLogAccumulatorTest {
         assertThat(merged).isEqualTo(registers);
         assertThat(HyperLogLogFormat.writeRegisters(registers).getBytes())
                 .isEqualTo(expected.serialize().getBytes());
+    }
+
+    /** The group sizes are skewed, so each batch has rows of dense groups, of sparse ones, and of those that become dense. */
+    @Test
+    void groupsOfManyBatchesEqualSketchesOfTheLibrary() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<HyperLogLog> expected =
+                Stream.generate(() -> HyperLogLog.newInstance(2048)).limit(12).toList();
+        Accumulator accumulator = new HyperLogLogAccumulator(BIGINT);
+        accumulator.ensureGroupCount(expected.size());
+        for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
+            long[] values = random.longs(1000).toArray();
+            int[] groupIds = random.ints(values.length)
+                    .map(bits -> Integer.numberOfTrailingZeros(bits | 1 << 11))
+                    .toArray();
+            boolean[] nulls = new boolean[values.length];
+            for (int row = 0; row < values.length; row++) {
+                nulls[row] = random.nextInt(10) == 0;
+                if (!nulls[row]) {
+                    expected.get(groupIds[row]).addHash(XxHash64.hash(values[row]));
+                }
+            }
+            accumulator.add(groupIds, new Batch(values.length, new LongVector(values.length, values, nulls)));
+        }
+        for (int groupId = 0; groupId < expected.size(); groupId++) {
+            assertThat(accumulator.getStates(groupId, 1).getValue(0))
+                    .isEqualTo(new Value.BytesValue(
+                            expected.get(groupId).serialize().getBytes()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 11, 16})
+    void hashOfAnyRankSetsTheRegisterOfItsEntry(int precision) {
+        for (int shift = 0; shift < Long.SIZE; shift++) {
+            long hash = Long.MIN_VALUE | Long.MAX_VALUE >>> shift;
+            byte[] expected = new byte[1 << precision];
+            HyperLogLogFormat.addEntry(expected, HyperLogLogFormat.createEntry(hash));
+            byte[] registers = new byte[expected.length];
+            HyperLogLogFormat.addHash(registers, precision, hash);
+            assertThat(registers).isEqualTo(expected);
+        }
     }
 
     @Test
