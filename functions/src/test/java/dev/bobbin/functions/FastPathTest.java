@@ -11,6 +11,8 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.Int128Vector;
+import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.functions.expression.CompiledExpression;
@@ -25,12 +27,15 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Checks the fast paths of whole batches against {@link BigDecimal}. Each row is a batch of its own, because one extreme value
@@ -104,6 +109,76 @@ class FastPathTest {
             maximum.ensureGroupCount(1);
             maximum.addToGroup(0, new Batch(2, Vector.of(type, List.of(convert(left, type), convert(right, type)))));
             assertThat(maximum.getResults(0, 1).getValue(0)).isEqualTo(convert(left.max(right), type));
+        }
+    }
+
+    /** A batch is skipped if its bound is below the score of the chosen value. */
+    @ParameterizedTest
+    @ValueSource(strings = {"min", "max"})
+    void extremeOfTwoBatchesOfNarrowDecimalsIsThatOfTheirValues(String name) {
+        for (int i = 0; i < 5000; i++) {
+            long first = random.nextLong() >> random.nextInt(Long.SIZE);
+            long second = i % 2 == 0 ? random.nextLong() >> random.nextInt(Long.SIZE) : first + random.nextInt(-1, 2);
+            Accumulator extreme = FunctionRegistry.getAggregate(name, List.of(new DecimalType(30, 2)))
+                    .createAccumulator();
+            extreme.ensureGroupCount(1);
+            for (long value : new long[] {first, second}) {
+                long[] words = {random.nextLong(), value};
+                extreme.addToGroup(0, new Batch(2, new Int128Vector(2, null, words, new boolean[] {true, false})));
+            }
+            long expected = name.equals("min") ? Math.min(first, second) : Math.max(first, second);
+            assertThat(extreme.getResults(0, 1).getValue(0)).isEqualTo(Value.of(BigInteger.valueOf(expected)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {Operators.DIVIDE, Operators.MODULUS})
+    void divisionOfABatchByOneValueMatchesJava(String operator) {
+        Expression division =
+                call(operator, new ColumnReference(0, SimpleType.BIGINT), new ColumnReference(1, SimpleType.BIGINT));
+        CompiledExpression compiled = ExpressionCompiler.compile(
+                TestExpressions.createForm(Operators.TRY, division.type(), division), TestExpressions.CONTEXT);
+        for (int i = 0; i < 1000; i++) {
+            long divisor = random.nextLong() >> random.nextInt(Long.SIZE);
+            int shift = random.nextInt(i % 2 == 0 ? 5 : Long.SIZE);
+            long[] dividends = random.longs(200)
+                    .map(bits -> bits >> shift)
+                    .map(value -> divisor == 0 || random.nextBoolean()
+                            ? value
+                            : value - value % divisor + random.nextInt(-1, 2))
+                    .toArray();
+            long[] divisors = new long[dividends.length];
+            Arrays.fill(divisors, divisor);
+            divisors[199] += i % 10 == 0 ? 1 : 0;
+
+            Vector results = compiled.evaluate(
+                    new Batch(200, new LongVector(200, dividends, null), new LongVector(200, divisors, null)));
+
+            for (int row = 0; row < dividends.length; row++) {
+                assertThat(results.getValue(row))
+                        .isEqualTo(
+                                divisors[row] == 0
+                                        ? Value.NULL
+                                        : Value.of(
+                                                operator.equals(Operators.DIVIDE)
+                                                        ? dividends[row] / divisors[row]
+                                                        : dividends[row] % divisors[row]));
+            }
+        }
+    }
+
+    @Test
+    void integerIsRoundedOnceToAReal() {
+        // These values are beside a tie of two reals, and a double would round them to that tie.
+        long[] values = random.longs(1000)
+                .map(bits -> (bits >> 38 << 38) + random.nextInt(-1, 2))
+                .toArray();
+        Vector results = ExpressionCompiler.compile(
+                        TestExpressions.cast(new ColumnReference(0, SimpleType.BIGINT), SimpleType.REAL),
+                        TestExpressions.CONTEXT)
+                .evaluate(new Batch(values.length, new LongVector(values.length, values, null)));
+        for (int row = 0; row < values.length; row++) {
+            assertThat(results.getValue(row)).isEqualTo(convert(BigDecimal.valueOf(values[row]), SimpleType.REAL));
         }
     }
 

@@ -81,6 +81,15 @@ final class ChosenRowAccumulator extends FlatAccumulator {
         addRows(groupIds, new RowVector(arguments.rowCount(), List.of(arguments.columns()), null));
     }
 
+    /** Skips a batch of narrow decimals that cannot change the choice, as most cannot once the group has seen a few. */
+    @Override
+    public void addToGroup(int groupId, Batch arguments) {
+        Vector keys = arguments.getColumn(arguments.columns().length - 1);
+        if (choice == Choice.FIRST || scorer.computeScoreBound(keys) >= chosenScores[groupId]) {
+            super.addToGroup(groupId, arguments);
+        }
+    }
+
     @Override
     public void merge(int[] groupIds, Vector states) {
         addRows(

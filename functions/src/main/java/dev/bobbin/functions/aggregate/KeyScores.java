@@ -14,6 +14,7 @@ import dev.bobbin.core.vector.Buffers;
 import dev.bobbin.core.vector.BytesVector;
 import dev.bobbin.core.vector.DoubleVector;
 import dev.bobbin.core.vector.Int128Vector;
+import dev.bobbin.core.vector.LongRange;
 import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.RowVector;
 import dev.bobbin.core.vector.ShortBytes;
@@ -48,6 +49,16 @@ final class KeyScores {
     /** Returns whether keys with equal scores tie. */
     boolean isExact() {
         return type.getRepresentation() == Representation.LONG || type.getRepresentation() == Representation.BOOLEAN;
+    }
+
+    /** Returns an upper bound of the scores of the non-null {@code keys}. It is tight only for decimals without high words. */
+    long computeScoreBound(Vector keys) {
+        if (!(type instanceof DecimalType && keys instanceof Int128Vector decimals && decimals.high() == null)) {
+            return Long.MAX_VALUE;
+        }
+        LongRange range = LongRange.of(new LongVector(decimals.size(), decimals.low(), decimals.nulls()));
+        long extreme = orderMask == 0 ? range.maximum() : range.minimum();
+        return scoreWords(extreme >> 63, extreme) ^ orderMask;
     }
 
     /** Returns a score for each non-null key, valid until the next call. */

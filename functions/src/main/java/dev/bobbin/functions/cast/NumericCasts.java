@@ -15,6 +15,7 @@ import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.functions.kernel.BatchFunction;
 import dev.bobbin.functions.kernel.Decimals;
 import dev.bobbin.functions.kernel.Integers;
+import dev.bobbin.functions.kernel.Kernel;
 import dev.bobbin.functions.kernel.KernelFactory;
 import dev.bobbin.functions.kernel.Output;
 import dev.bobbin.functions.kernel.OutputArrays;
@@ -52,7 +53,7 @@ public final class NumericCasts {
                     : KernelFactory.of((in, out) -> out.writeCheckedLong(in.getLong(0)), _ -> createRescaler(0, to));
         }
         if (Types.isIntegral(from) && to == REAL) {
-            return KernelFactory.of((in, out) -> out.writeDouble((float) in.getLong(0)));
+            return _ -> createCastFromIntegerToReal();
         }
         RowFunction general = (in, out) -> {
             if (!(to instanceof DecimalType target
@@ -129,6 +130,18 @@ public final class NumericCasts {
         } else {
             throw createOutOfRangeError("Out of range for %s: %s", type, value);
         }
+    }
+
+    private static Kernel createCastFromIntegerToReal() {
+        OutputArrays buffers = new OutputArrays();
+        return (arguments, size, nulls) -> {
+            long[] values = ((LongVector) arguments[0]).values();
+            double[] results = buffers.getDoubles(size);
+            for (int row = 0; row < size; row++) {
+                results[row] = (float) values[row];
+            }
+            return new DoubleVector(size, results, nulls);
+        };
     }
 
     private static BatchFunction createCastToFloatingPoint(int scale, Type type) {

@@ -60,9 +60,16 @@ public final class ArithmeticOperators {
             multiply.addKernel(
                     signature,
                     createChecked(LongLoops::multiply, (left, right) -> left + right + 1, Math::multiplyExact));
-            divide.addScalar(
-                    signature, (in, out) -> out.writeCheckedLong(Math.divideExact(in.getLong(0), getDivisor(in))));
-            modulus.addScalar(signature, (in, out) -> out.writeLong(in.getLong(0) % getDivisor(in)));
+            divide.addKernel(
+                    signature,
+                    KernelFactory.of(
+                            (in, out) -> out.writeCheckedLong(Math.divideExact(in.getLong(0), getDivisor(in))),
+                            _ -> new UniformDivision(false)));
+            modulus.addKernel(
+                    signature,
+                    KernelFactory.of(
+                            (in, out) -> out.writeLong(in.getLong(0) % getDivisor(in)),
+                            _ -> new UniformDivision(true)));
         }
         for (Type type : List.of(DOUBLE, REAL)) {
             String signature = getBinarySignature(type);
