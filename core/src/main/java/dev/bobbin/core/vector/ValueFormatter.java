@@ -226,7 +226,7 @@ public final class ValueFormatter {
 
     private static int countDigits(long magnitude) {
         // 1233 / 4096 approximates log10(2), so the estimate is the digit count or one less.
-        int estimate = (Long.SIZE - Long.numberOfLeadingZeros(magnitude | 1)) * 1233 >>> 12;
+        int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude | 1)) * 1233) >>> 12;
         return estimate + (int) ((POWERS_OF_TEN[estimate] - 1 - (magnitude | 1)) >>> 63);
     }
 
@@ -254,11 +254,11 @@ public final class ValueFormatter {
 
     /** Returns the characters of {@code value}, which is below 10^8, little-endian. Each step divides all lanes by a multiplication. */
     private static long formatEightDigits(long value) {
-        long upperHalf = value * 109_951_163 >>> 40;
+        long upperHalf = (value * 109_951_163) >>> 40;
         long halves = upperHalf | (value - upperHalf * 10_000) << 32;
-        long upperPairs = (halves * 10_486 >>> 20) & 0x7F_0000_007FL;
+        long upperPairs = ((halves * 10_486) >>> 20) & 0x7F_0000_007FL;
         long pairs = upperPairs | (halves - upperPairs * 100) << 16;
-        long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+        long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
         return tens | (pairs - tens * 10) << 8 | 0x3030_3030_3030_3030L;
     }
 

@@ -29,7 +29,7 @@ class KeyFilterTest {
         KeyFilter filter = createFilter(Stream.concat(keys.stream().map(Value::of), Stream.of(Value.NULL))
                 .toList());
         int[] ids = IntStream.range(0, 100_000)
-                .map(row -> row % 2 == 0 ? random.nextInt(10_000) : Integer.parseInt(keys.get(row % keys.size())))
+                .map(row -> row % 2 == 0 ? random.nextInt(10_000) : Integer.parseInt(keys.get(row / 2 % keys.size())))
                 .toArray();
         List<Value> entries = IntStream.range(0, 10_000)
                 .mapToObj(id -> id == 0 ? Value.NULL : Value.of(Integer.toString(id)))

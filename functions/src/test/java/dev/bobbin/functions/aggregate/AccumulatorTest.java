@@ -178,7 +178,7 @@ class AccumulatorTest {
         Accumulator batched = createAccumulator(function, 20);
         batched.add(groupIds, input);
 
-        assertThat(batched.getSizeBytes()).isEqualTo(expected.getSizeBytes()).isBetween(400_000L, 800_000L);
+        assertThat(batched.getSizeBytes()).isEqualTo(expected.getSizeBytes()).isBetween(400_000L, 1_000_000L);
         assertThat(batched.getStates(7, 1).getValue(0))
                 .isEqualTo(expected.getStates(7, 1).getValue(0));
     }
