@@ -19,7 +19,7 @@ final class SchemaIndexStore {
     private static final Logger LOG = LoggerFactory.getLogger(SchemaIndexStore.class);
 
     /** Raise the version whenever {@link SchemaIndex} changes, or a footer gets another {@link FileShape}. Other versions are ignored. */
-    private static final String SUFFIX = ".schema-index-2";
+    private static final String SUFFIX = ".schema-index-3";
 
     private final FileStorage storage;
     private final String root;

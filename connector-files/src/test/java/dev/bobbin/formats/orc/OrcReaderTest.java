@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
+import com.google.common.io.Resources;
 import com.google.common.primitives.Longs;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Type;
@@ -21,6 +22,8 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -195,6 +198,45 @@ class OrcReaderTest {
             }
         }
         assertThat(failureCount).isPositive();
+    }
+
+    /** The writer collects statistics only for row indexes. Without them it stores a value count of 0. */
+    @ParameterizedTest
+    @CsvSource({"orc.create.index, false", "orc.row.index.stride, 0"})
+    void ignoresTheStatisticsOfAFileWithoutRowIndexes(String key, String value) throws IOException {
+        List<List<Value>> rows = List.of(List.of(Value.of(5)), List.of(Value.NULL));
+        OrcFiles.writeFile(root.resolve("s/t/a.orc"), "struct<id:bigint>", Map.of(key, value), rows);
+        Catalog catalog = Scans.createFilesCatalog(root);
+        assertSameRows(readUnprunedRows(catalog, Scans.getTable(catalog, "s", "t"), 0, Value.of(5)), rows);
+    }
+
+    @Test
+    void ignoresStringBoundsWithANulCharacter() throws IOException {
+        Catalog catalog = createCatalogWithResource("pyarrow-nul-strings.orc");
+        Table table = Scans.getTable(catalog, "s", "t");
+        assertThat(readUnprunedRows(catalog, table, 1, Value.of("eu\0" + 1))).hasSize(3);
+        assertThat(readUnprunedRows(catalog, table, 1, Value.of("eu\0" + 9))).hasSize(3);
+        assertThat(readUnprunedRows(catalog, table, 0, Value.of(4))).isEmpty();
+    }
+
+    @Test
+    void readsTrinosTimestampsBefore1970() throws IOException {
+        Catalog catalog = createCatalogWithResource("trino-early-timestamps.orc");
+        assertThat(Scans.readRows(catalog, Scans.getTable(catalog, "s", "t"), "created"))
+                .isEqualTo(Stream.of(
+                                "1969-12-31T23:59:58.000001Z",
+                                "1955-05-05T10:00:00.000250Z",
+                                "1955-05-05T10:00:00.25Z",
+                                "1975-05-05T10:00:00.000250Z")
+                        .map(text -> List.of(Value.of(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(text)))))
+                        .toList());
+    }
+
+    private Catalog createCatalogWithResource(String name) throws IOException {
+        Files.write(
+                Files.createDirectories(root.resolve("s/t")).resolve(name),
+                Resources.toByteArray(Resources.getResource("orc/" + name)));
+        return Scans.createFilesCatalog(root);
     }
 
     private static List<List<Value>> readUnprunedRows(Catalog catalog, Table table, int column, Value value) {

@@ -13,6 +13,7 @@ import org.apache.orc.OrcProto;
  * @param types by column ID, which is also the leaf index of a primitive field in {@code schema}
  * @param indexStride the number of rows for each entry of a row index; 0 without indexes
  * @param javaWriterVersion the number of the last fix in the Java writer; {@link Integer#MAX_VALUE} for other writers
+ * @param isTrinoWriter whether Trino or Presto wrote the file
  */
 record OrcFileProperties(
         OrcCodec codec,
@@ -20,7 +21,10 @@ record OrcFileProperties(
         ParquetField.Struct schema,
         int indexStride,
         WriterCalendar calendar,
-        int javaWriterVersion) {
+        int javaWriterVersion,
+        boolean isTrinoWriter) {
+    private static final int PRESTO_WRITER_ID = 2;
+    private static final int TRINO_WRITER_ID = 4;
     /** Most files of a table have the same properties. */
     private static final Interner<OrcFileProperties> INSTANCES = Interner.newWeakInterner();
 
@@ -44,6 +48,7 @@ record OrcFileProperties(
                 schema,
                 footer.getRowIndexStride(),
                 declaresJulian && !isIceberg ? WriterCalendar.JULIAN : WriterCalendar.GREGORIAN,
-                isJavaWriter ? postscript.getWriterVersion() : Integer.MAX_VALUE));
+                isJavaWriter ? postscript.getWriterVersion() : Integer.MAX_VALUE,
+                footer.getWriter() == TRINO_WRITER_ID || footer.getWriter() == PRESTO_WRITER_ID));
     }
 }

@@ -1,5 +1,6 @@
 package dev.bobbin.formats.orc;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import dev.bobbin.core.type.DecimalType;
@@ -27,6 +28,9 @@ final class OrcStatistics {
     /** Bounds of timestamps are in milliseconds, and writers differ in whether they add their zone's offset. */
     private static final long TIMESTAMP_MARGIN_MILLIS = Duration.ofDays(1).toMillis();
 
+    /** The C++ writer compares strings only up to a NUL, and the Java writer replaces invalid UTF-8. */
+    private static final CharMatcher UNRELIABLE_BOUND_CHARACTERS = CharMatcher.anyOf("\0\uFFFD");
+
     private static final int ASSUMED_COMPRESSION_RATIO = 4;
 
     private record Bounds(byte @Nullable [] minimum, byte @Nullable [] maximum) {
@@ -41,14 +45,18 @@ final class OrcStatistics {
             OrcProto.StripeInformation stripe,
             List<OrcProto.ColumnStatistics> statistics) {
         int columnCount = properties.types().size();
-        boolean hasSizes = statistics.stream().anyMatch(OrcProto.ColumnStatistics::hasBytesOnDisk);
+        boolean hasSizes = statistics.size() == columnCount
+                && statistics.stream().anyMatch(OrcProto.ColumnStatistics::hasBytesOnDisk);
+        // Without row indexes, the Java writer stores empty statistics, also for the root, which has a value in each
+        // row.
+        boolean hasStatistics = statistics.size() == columnCount
+                && statistics.getFirst().getNumberOfValues() == stripe.getNumberOfRows();
         return IntStream.range(0, columnCount)
                 .mapToObj(columnId -> {
-                    OrcProto.ColumnStatistics column = statistics.size() == columnCount
-                            ? statistics.get(columnId)
-                            : OrcProto.ColumnStatistics.getDefaultInstance();
+                    OrcProto.ColumnStatistics column =
+                            hasStatistics ? statistics.get(columnId) : OrcProto.ColumnStatistics.getDefaultInstance();
                     long sizeBytes = hasSizes
-                            ? Math.clamp(column.getBytesOnDisk(), 0, stripe.getDataLength())
+                            ? Math.clamp(statistics.get(columnId).getBytesOnDisk(), 0, stripe.getDataLength())
                             : stripe.getDataLength() / columnCount;
                     return describeColumn(
                             properties,
@@ -74,7 +82,10 @@ final class OrcStatistics {
                         + statistics.getStringStatistics().getSum()
                         + statistics.getBinaryStatistics().getSum()
                 : ASSUMED_COMPRESSION_RATIO * range.length();
-        Bounds bounds = valueCount > 0 && properties.javaWriterVersion() >= HIVE_8732
+        boolean isConsistent = hasCount
+                && valueCount <= rowCount
+                && (!statistics.hasHasNull() || statistics.getHasNull() == (valueCount < rowCount));
+        Bounds bounds = isConsistent && valueCount > 0 && properties.javaWriterVersion() >= HIVE_8732
                 ? findBounds(properties, properties.types().get(columnId), statistics)
                 : Bounds.UNKNOWN;
         return new ParquetFooter.Chunk(
@@ -83,7 +94,7 @@ final class OrcStatistics {
                 Math.max(decodedBytes, range.length()),
                 CompressionCodec.UNCOMPRESSED,
                 rowCount,
-                hasCount && valueCount <= rowCount ? rowCount - valueCount : -1,
+                isConsistent ? rowCount - valueCount : -1,
                 hasCount && valueCount == 0,
                 bounds.minimum(),
                 bounds.maximum(),
@@ -115,7 +126,8 @@ final class OrcStatistics {
                 OrcProto.StringStatistics strings = statistics.getStringStatistics();
                 yield strings.hasMinimum()
                                 && strings.hasMaximum()
-                                && !(strings.getMinimum() + strings.getMaximum()).contains("\uFFFD")
+                                && UNRELIABLE_BOUND_CHARACTERS.matchesNoneOf(
+                                        strings.getMinimum() + strings.getMaximum())
                         ? new Bounds(
                                 strings.getMinimumBytes().toByteArray(),
                                 strings.getMaximumBytes().toByteArray())

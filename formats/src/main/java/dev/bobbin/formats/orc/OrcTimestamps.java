@@ -33,6 +33,9 @@ final class OrcTimestamps implements OrcValues {
     private final TimeZone zone;
     private final boolean isUtc;
     private final long baseEpochSecond;
+    /** The unit in which the writer divides a time to obtain its seconds. */
+    private final int writerUnitNanos;
+
     private final WriterCalendar calendar;
     private final boolean keepsNanoseconds;
     private final boolean roundsToMicroseconds;
@@ -44,7 +47,9 @@ final class OrcTimestamps implements OrcValues {
         seconds = new OrcIntegers(stripe.openIntegers(columnId, OrcProto.Stream.Kind.DATA, true));
         nanoseconds = new OrcIntegers(stripe.openIntegers(columnId, OrcProto.Stream.Kind.SECONDARY, false));
         TimeZone utc = TimeZone.getTimeZone(ZoneOffset.UTC);
-        zone = stripe.getType(columnId).getKind() == OrcProto.Type.Kind.TIMESTAMP ? stripe.getWriterTimeZone() : utc;
+        boolean isLocal = stripe.getType(columnId).getKind() == OrcProto.Type.Kind.TIMESTAMP;
+        writerUnitNanos = isLocal && stripe.getProperties().isTrinoWriter() ? 1_000 : 1_000_000;
+        zone = isLocal ? stripe.getWriterTimeZone() : utc;
         isUtc = zone.hasSameRules(utc);
         baseEpochSecond = BASE_DATE.atStartOfDay(zone.toZoneId()).toEpochSecond();
         calendar = stripe.getProperties().calendar();
@@ -74,8 +79,8 @@ final class OrcTimestamps implements OrcValues {
         for (int i = 0; i < count; i++) {
             long nanos = (fractions[i] >> 3) * NANOSECOND_FACTORS[(int) fractions[i] & 7];
             long epochSecond = values[i] + baseEpochSecond;
-            // Writers divide milliseconds by 1000, which rounds a negative number up.
-            if (epochSecond < 0 && nanos >= 1_000_000) {
+            // The writer's division rounds a negative time up.
+            if (epochSecond < 0 && nanos >= writerUnitNanos) {
                 epochSecond--;
             }
             long micros = Math.floorDiv(nanos, 1000);

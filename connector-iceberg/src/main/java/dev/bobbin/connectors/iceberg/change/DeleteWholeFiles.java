@@ -21,7 +21,7 @@ public record DeleteWholeFiles(TableIdentity table, String directory, int schema
         implements SnapshotChange {
     /** Returns nothing if the filter may be true for some rows of a file and not for others. */
     public Optional<List<FileScanTask>> selectFiles(TableMetadata base, SplitReader reader) {
-        // The later format versions can delete single rows instead, for which the workers read the footers in parallel.
+        // The later format versions can delete single rows instead, for which the workers read the files in parallel.
         FileMatcher matcher =
                 new FileMatcher(SnapshotDescriptor.ofCurrent(base), filter, reader, base.formatVersion() == 1);
         List<FileScanTask> tasks = new ArrayList<>();

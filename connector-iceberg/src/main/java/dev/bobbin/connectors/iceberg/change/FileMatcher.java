@@ -45,15 +45,15 @@ final class FileMatcher {
     private final SnapshotDescriptor snapshot;
     private final RowFilter filter;
     private final SplitReader reader;
-    private final boolean readsFooters;
+    private final boolean readsFiles;
     private final ManifestScanner scanner;
     private final IcebergFilters filters;
     private final List<Conjunct> conjuncts;
     private final Map<String, Value> modificationTimes = new ConcurrentHashMap<>();
 
-    /** @param readsFooters whether to read a file's footer if its manifest may have the metrics of other columns */
-    FileMatcher(SnapshotDescriptor snapshot, RowFilter filter, SplitReader reader, boolean readsFooters) {
-        this.readsFooters = readsFooters;
+    /** @param readsFiles whether to read a file's footer if its manifest's metrics are unreliable, and the rows of an imported file */
+    FileMatcher(SnapshotDescriptor snapshot, RowFilter filter, SplitReader reader, boolean readsFiles) {
+        this.readsFiles = readsFiles;
         this.snapshot = snapshot;
         this.filter = filter;
         this.reader = reader;
@@ -117,6 +117,7 @@ final class FileMatcher {
                         .anyMatch(new InclusiveMetricsEvaluator(task.spec().schema(), inclusive)::eval);
     }
 
+    /** The statistics of an imported file are never sufficient, since a wrong result deletes rows. */
     boolean matchesAllRows(FileScanTask task) {
         IntFunction<Optional<Value>> constants = getConstants(task);
         return conjuncts.stream()
@@ -132,7 +133,19 @@ final class FileMatcher {
                 new Evaluator(spec.partitionType(), Projections.strict(spec).project(conjunct.strict()));
         StrictMetricsEvaluator bounds = new StrictMetricsEvaluator(spec.schema(), conjunct.strict());
         return task -> partitions.eval(task.file().partition())
-                || listReliableMetrics(task, conjunct.strict()).stream().allMatch(bounds::eval);
+                || (listReliableMetrics(task, conjunct.strict()).stream().allMatch(bounds::eval)
+                        && (!scanner.mayBeImported(task.file())
+                                || (readsFiles
+                                        && reader.testBatchMetrics(
+                                                snapshot,
+                                                scanner,
+                                                task,
+                                                getFieldIds(task, conjunct.strict()),
+                                                bounds::eval))));
+    }
+
+    private static Set<Integer> getFieldIds(FileScanTask task, org.apache.iceberg.expressions.Expression predicate) {
+        return Binder.boundReferences(task.spec().schema().asStruct(), List.of(predicate), true);
     }
 
     /** Describes the file of {@code task}, or each of its parts, with metrics that are right for the columns of {@code predicate}. */
@@ -140,11 +153,11 @@ final class FileMatcher {
         if (!snapshot.mayHaveUnreliableMetrics()) {
             return List.of(FileBounds.promoteBounds(task));
         }
-        Set<Integer> fieldIds = Binder.boundReferences(task.spec().schema().asStruct(), List.of(predicate), true);
+        Set<Integer> fieldIds = getFieldIds(task, predicate);
         if (scanner.hasReliableMetrics(task.file(), fieldIds)) {
             return List.of(FileBounds.promoteBounds(task));
         }
-        return readsFooters
+        return readsFiles
                 ? reader.readRowGroupMetrics(snapshot, scanner, task, fieldIds)
                 : List.of(task.file().copyWithoutStats());
     }

@@ -259,13 +259,27 @@ public final class ManifestScanner {
                         || Collections.disjoint(findMismatchedIds(file), fieldIds));
     }
 
+    /**
+     * Returns false if the writer of {@code file} has computed its metrics for the table. An import copies them from the footer. Those of
+     * Bobbin have no column sizes, and Spark imports only files without field IDs.
+     */
+    public boolean mayBeImported(DataFile file) {
+        return descriptor.nameMappingJson() != null
+                && (file.columnSizes() == null
+                        || !writtenSchemas
+                                .selectManifestsWithImports(List.of(getManifest(file.manifestLocation())))
+                                .isEmpty());
+    }
+
+    private ManifestFile getManifest(String location) {
+        return requireNonNull(manifestsByLocation.get().get(location));
+    }
+
     private Set<Integer> findMismatchedIds(DataFile file) {
         return mismatchedIdsByManifest.computeIfAbsent(
                 file.manifestLocation(),
-                location -> importedMetrics.findMismatchedIds(
-                        descriptor,
-                        List.of(requireNonNull(manifestsByLocation.get().get(location))),
-                        specsById.get()));
+                location ->
+                        importedMetrics.findMismatchedIds(descriptor, List.of(getManifest(location)), specsById.get()));
     }
 
     /** Verifies the metrics that a scan would compare with {@code filter}, or with those of equality deletes. */

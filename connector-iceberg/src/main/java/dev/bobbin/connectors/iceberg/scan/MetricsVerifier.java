@@ -23,13 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the metrics of a file without field IDs with its footer. Spark's importer encodes bounds in the file's types, not the table's.
- * After the schemas of a reused name are removed, the metrics of a field can also be those of another column.
+ * After the schemas of a reused name are removed, the metrics of a field can also be those of another column. A metric that the
+ * footer's trustworthy statistics do not confirm is a mismatch, since an importer may have copied it from the others.
  */
 final class MetricsVerifier {
     private final List<Types.NestedField> fields;
     private final MappedFields mapping;
 
-    /** If true, a metric that the footer cannot confirm is a mismatch. */
+    /** If true, a metric of a column that the file lacks is a mismatch too. */
     private final boolean mayHideReusedNames;
 
     MetricsVerifier(SnapshotDescriptor snapshot) {
@@ -79,22 +80,21 @@ final class MetricsVerifier {
                                 footer));
     }
 
-    private boolean matchesNullCount(long nullCount, ColumnBinding binding, ParquetFooter footer) {
+    private static boolean matchesNullCount(long nullCount, ColumnBinding binding, ParquetFooter footer) {
         var counts =
                 footer.rowGroups().stream().mapToLong(binding::getNullCount).summaryStatistics();
-        return counts.getMin() < 0 ? !mayHideReusedNames : counts.getSum() == nullCount;
+        return counts.getMin() >= 0 && counts.getSum() == nullCount;
     }
 
-    private boolean matchesBounds(Value lowerBound, Value upperBound, ColumnBinding binding, ParquetFooter footer) {
+    private static boolean matchesBounds(
+            Value lowerBound, Value upperBound, ColumnBinding binding, ParquetFooter footer) {
         var type = binding.column().type();
         return footer.rowGroups().stream()
                 .map(binding::getRange)
                 .filter(range -> range.mayHaveValue())
                 .allMatch(range -> range.hasBounds()
-                        ? (Value.isNull(lowerBound) || ValueOrder.compare(type, lowerBound, range.minimum()) <= 0)
-                                && (Value.isNull(upperBound)
-                                        || ValueOrder.compare(type, upperBound, range.maximum()) >= 0)
-                        : !mayHideReusedNames);
+                        && (Value.isNull(lowerBound) || ValueOrder.compare(type, lowerBound, range.minimum()) <= 0)
+                        && (Value.isNull(upperBound) || ValueOrder.compare(type, upperBound, range.maximum()) >= 0));
     }
 
     private static <T> @Nullable T findMetric(@Nullable Map<Integer, T> metrics, Types.NestedField field) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
@@ -127,6 +129,33 @@ public final class SplitReader {
                         .withMetrics(RowGroupMetrics.createMetrics(List.of(rowGroup), bindings))
                         .build())
                 .toList();
+    }
+
+    /** Reads the top-level fields {@code fieldIds} of the task's file, and returns whether {@code test} accepts the metrics of each batch. */
+    public boolean testBatchMetrics(
+            SnapshotDescriptor snapshot,
+            ManifestScanner scanner,
+            FileScanTask task,
+            Set<Integer> fieldIds,
+            Predicate<DataFile> test) {
+        List<Types.NestedField> fields =
+                fieldIds.stream().map(snapshot.getSchema()::findField).toList();
+        ScanRequest request = ScanRequest.ofColumns(
+                fields.stream().map(IcebergTypes::toColumn).toList());
+        for (IcebergSplit split : SplitPlanner.createSplits(snapshot.getSchema(), task, scanner)) {
+            try (BatchSource scan = openSplit(snapshot, split, request)) {
+                for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
+                    ThreadControl.yieldIfNeeded();
+                    if (!test.test(DataFiles.builder(task.spec())
+                            .copy(task.file())
+                            .withMetrics(RowGroupMetrics.computeMetrics(batch, fields))
+                            .build())) {
+                        return false;
+                    }
+                }
+            }
+        }
+        return true;
     }
 
     Function<Types.NestedField, ColumnBinding> createBinder(

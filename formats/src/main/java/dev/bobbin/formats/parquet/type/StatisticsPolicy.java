@@ -25,7 +25,7 @@ public record StatisticsPolicy(
     /** Longer bounds are dropped, since cached footers would otherwise hold whole values. */
     private static final int MAX_BOUND_BYTES = 1024;
 
-    /** So many writers have miscounted nulls, or stored wrong bounds of unsigned integers and decimals, that only these are trusted to do so. */
+    /** So many writers have miscounted nulls, or stored wrong bounds of unsigned integers, decimals and floating-point numbers, that only these are trusted. */
     private static final Pattern TRUSTED_WRITER = Pattern.compile(
             "bobbin |DuckDB|parquet-mr-trino |parquet-mr version (?!1\\.\\d\\.)|parquet-cpp-arrow version (?![45]\\.)");
 
@@ -58,8 +58,9 @@ public record StatisticsPolicy(
         boolean followsTypeOrder = (isBinary && !isDecimal)
                 ? BINARY_BOUNDS_WRITER.matcher(writer).lookingAt()
                 : (isTrusted || (isSigned && !isDecimal));
-        // Polars leaves every page that has a NaN out of the bounds.
-        boolean mayOmitPages = writer.startsWith("Polars") && Types.isFloatingPoint(PrimitiveTypes.getType(leaf));
+        // Polars leaves every page that has a NaN out of the bounds, and parquet-mr before 1.10 one that starts with a
+        // NaN.
+        boolean mayOmitPages = !isTrusted && Types.isFloatingPoint(PrimitiveTypes.getType(leaf));
         boolean usesBounds = SIGNED_BOUNDS_WRITER.matcher(writer).lookingAt()
                 && !mayOmitPages
                 && followsTypeOrder
