@@ -16,6 +16,7 @@ import dev.bobbin.metastore.MetastoreTable;
 import dev.bobbin.metastore.StoredSize;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.registry.CatalogConfig;
+import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,8 @@ final class FakeMetastore implements HiveMetastore {
     static final List<String> PARQUET = List.of(
             "org.apache.hadoop.hive.ql.io.parquet.MapredParquetInputFormat",
             "org.apache.hadoop.hive.ql.io.parquet.serde.ParquetHiveSerDe");
+    static final List<String> ORC =
+            List.of("org.apache.hadoop.hive.ql.io.orc.OrcInputFormat", "org.apache.hadoop.hive.ql.io.orc.OrcSerde");
     static final List<String> TEXT = List.of(TEXT_INPUT, "org.apache.hadoop.hive.serde2.lazy.LazySimpleSerDe");
     static final List<String> CSV = List.of(TEXT_INPUT, "org.apache.hadoop.hive.serde2.OpenCSVSerde");
     static final List<String> JSON = List.of(TEXT_INPUT, "org.apache.hive.hcatalog.data.JsonSerDe");
@@ -65,6 +68,15 @@ final class FakeMetastore implements HiveMetastore {
     void addPartitionAt(String location) {
         partitions.add(new MetastorePartition(
                 List.of(String.valueOf(partitions.size() + 1)), location, storage, new StoredSize(0, 0)));
+    }
+
+    /** Returns the rows of the table as text. */
+    String readRows(String... columns) {
+        Catalog catalog = createCatalog();
+        return Scans.readRows(catalog, Scans.getTable(catalog, "s", "t"), columns)
+                .toString()
+                .replaceAll("\\w+Value\\[value=([^]]*)]", "$1")
+                .replace("NullValue[]", "NULL");
     }
 
     Catalog createCatalog() {

@@ -59,11 +59,7 @@ class HiveCatalogTest {
     }
 
     private String readRows(String... columns) {
-        Catalog catalog = metastore.createCatalog();
-        return Scans.readRows(catalog, Scans.getTable(catalog, "s", "t"), columns)
-                .toString()
-                .replaceAll("\\w+Value\\[value=([^]]*)]", "$1")
-                .replace("NullValue[]", "NULL");
+        return metastore.readRows(columns);
     }
 
     @ParameterizedTest
@@ -352,5 +348,30 @@ class HiveCatalogTest {
                         null,
                         Map.of("a", "text")));
         assertThat(metastore.createCatalog().findTable(Scans.SESSION, "s", "t")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "date, 1-01-01, -719162",
+        "date, -0001-01-01, -719893",
+        "date, +10000-01-01, 2932897",
+        "date, 999999999-01-01, NULL",
+        "date, 1970-01-02 10:00:00+00, 1",
+        "date, 1970-01-02 24:00:00, 1",
+        "date, 1970-01-02T10:00:00Z, 1",
+        "timestamp, 1-01-01 00:00:00, -62135596800000000",
+        "timestamp, 999999-01-01 00:00:00, NULL"
+    })
+    void readsYearsOfAnyLengthAndIgnoresTheTextAfterADate(String type, String text, String expected)
+            throws IOException {
+        Files.writeString(createTable(TEXT, "a " + type), text);
+        assertThat(readRows("a")).isEqualTo("[[" + expected + "]]");
+    }
+
+    @Test
+    void bindsHivesInternalJsonKeysByPosition() throws IOException {
+        Files.writeString(createTable(JSON, "_col3 int; b int; c struct<x:int,y:int>; d int"), """
+                {"_col1": 2, "_col2": {"_col1": 4}, "_col3": 1, "_col99999999999": 5}""");
+        assertThat(readRows("b", "c", "d")).isEqualTo("[[2, RowValue[fields=[NULL, 4]], NULL]]");
     }
 }

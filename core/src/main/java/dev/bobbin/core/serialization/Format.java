@@ -18,7 +18,7 @@ public enum Format {
     /** Log entries, snapshots, and the messages between coordinators. */
     LOG(5),
     /** Plans, splits and the other records that log entries and messages carry as bytes. */
-    PLAN(5),
+    PLAN(6),
     WORKER_CONTROL(5),
     SPOOL_CONTROL(5),
     SPOOL_DATA(3),

@@ -25,6 +25,7 @@ import dev.bobbin.formats.orc.stream.IndexedStream;
 import dev.bobbin.formats.orc.stream.OrcStream;
 import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.page.ParquetErrors;
+import dev.bobbin.formats.parquet.type.HiveCoercions;
 import dev.bobbin.formats.parquet.type.ValueConverter;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -87,7 +88,9 @@ final class OrcColumn {
     private static OrcColumn createPrimitive(OrcStripe stripe, int columnId, ParquetField.Primitive field, Type type) {
         OrcProto.Type.Kind kind = stripe.getType(columnId).getKind();
         ValueConverter converter =
-                field.createConverter(type, stripe.getProperties().getCalendar(columnId));
+                kind == OrcProto.Type.Kind.BINARY && field.isCoerced() && HiveCoercions.isTextType(type)
+                        ? HiveCoercions.createBinaryFormatter(type)
+                        : field.createConverter(type, stripe.getProperties().getCalendar(columnId));
         OrcValues values = switch (kind) {
             case BOOLEAN -> new OrcBooleans(new BitRunDecoder(stripe.openStream(columnId, Kind.DATA)));
             case BYTE -> new OrcIntegers(new ByteRunDecoder(stripe.openStream(columnId, Kind.DATA)));

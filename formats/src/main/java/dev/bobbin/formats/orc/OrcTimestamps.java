@@ -8,6 +8,7 @@ import dev.bobbin.core.vector.Vector;
 import dev.bobbin.formats.orc.stream.IndexedStream;
 import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.page.ParquetErrors;
+import dev.bobbin.formats.parquet.type.HiveCoercions;
 import dev.bobbin.formats.parquet.type.ValueConverter;
 import dev.bobbin.formats.parquet.type.WriterCalendar;
 import java.time.LocalDate;
@@ -54,10 +55,13 @@ final class OrcTimestamps implements OrcValues {
         baseEpochSecond = BASE_DATE.atStartOfDay(zone.toZoneId()).toEpochSecond();
         calendar = stripe.getProperties().calendar();
         int precision = type instanceof TimestampType timestamp ? timestamp.precision() : 0;
-        keepsNanoseconds = precision > TimestampType.MAX_SHORT_PRECISION;
+        boolean isFormatted = field.isCoerced() && HiveCoercions.isTextType(type);
+        keepsNanoseconds = isFormatted || precision > TimestampType.MAX_SHORT_PRECISION;
         roundsToMicroseconds = precision == TimestampType.MAX_SHORT_PRECISION;
         isCoerced = field.isCoerced();
-        converter = field.createConverter(type, WriterCalendar.GREGORIAN);
+        converter = isFormatted
+                ? HiveCoercions.createTimestampFormatter(type)
+                : keepsNanoseconds ? ValueConverter.IDENTITY : field.createConverter(type, WriterCalendar.GREGORIAN);
     }
 
     @Override
@@ -92,7 +96,7 @@ final class OrcTimestamps implements OrcValues {
             remainderBits |= remainder;
         }
         if (keepsNanoseconds) {
-            return new Int128Vector(count, values, fractions, null);
+            return converter.convert(new Int128Vector(count, values, fractions, null));
         }
         if (remainderBits != 0 && !isCoerced) {
             throw new ParquetErrors.TypeMismatchException(

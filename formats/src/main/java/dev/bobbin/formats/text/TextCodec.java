@@ -1,18 +1,20 @@
 package dev.bobbin.formats.text;
 
 import dev.bobbin.filesystem.FileEntry;
-import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
-import io.airlift.compress.v3.lzo.LzoHadoopStreams;
-import io.airlift.compress.v3.lzo.LzopHadoopStreams;
-import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
+import io.airlift.compress.v3.Decompressor;
+import io.airlift.compress.v3.lz4.Lz4Decompressor;
+import io.airlift.compress.v3.lzo.LzoDecompressor;
+import io.airlift.compress.v3.snappy.SnappyDecompressor;
 import io.airlift.compress.v3.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
-import java.util.zip.InflaterInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** The compression of a text file. Each name is the extension that Hadoop gives to such files. */
 enum TextCodec {
@@ -37,16 +39,37 @@ enum TextCodec {
                 .findFirst();
     }
 
+    /** The decoder fails unless the compressed data ends where {@code input} does. */
     Decoder openDecoder(InputStream input) throws IOException {
         return switch (this) {
-            case GZ -> new GzipMembers(input)::readBytes;
+            case GZ -> new CompressedMembers(input, GzipCompressorInputStream::new)::readBytes;
             case BZ2 -> new BZip2CompressorInputStream(new BufferedInputStream(input), true)::readNBytes;
-            case DEFLATE -> new InflaterInputStream(new BufferedInputStream(input))::readNBytes;
-            case ZST -> new ZstdInputStream(input)::readNBytes;
-            case SNAPPY -> new SnappyHadoopStreams().createInputStream(new BufferedInputStream(input))::readNBytes;
-            case LZ4 -> new Lz4HadoopStreams().createInputStream(new BufferedInputStream(input))::readNBytes;
-            case LZO -> new LzopHadoopStreams().createInputStream(new BufferedInputStream(input))::readNBytes;
-            case LZO_DEFLATE -> new LzoHadoopStreams().createInputStream(new BufferedInputStream(input))::readNBytes;
+            case DEFLATE -> new CompressedMembers(input, ZlibMember::new)::readBytes;
+            case ZST -> openZstdDecoder(input);
+            case SNAPPY -> openBlockDecoder(input, SnappyDecompressor.create());
+            case LZ4 -> openBlockDecoder(input, Lz4Decompressor.create());
+            case LZO -> new CompressedMembers(input, BlockStream.Lzop::new)::readBytes;
+            case LZO_DEFLATE -> openBlockDecoder(input, new LzoDecompressor());
+        };
+    }
+
+    private static Decoder openBlockDecoder(InputStream input, Decompressor decompressor) {
+        return new BlockStream.Hadoop(new BufferedInputStream(input), decompressor)::readNBytes;
+    }
+
+    /** The library ignores a rest that is shorter than the magic number of a frame. Padded with zeros, such a rest is an invalid one. */
+    private static Decoder openZstdDecoder(InputStream input) {
+        byte[] padding = new byte[Integer.BYTES - 1];
+        PushbackInputStream padded = new PushbackInputStream(input, padding.length);
+        InputStream frames = new ZstdInputStream(padded);
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        return (target, start, length) -> {
+            int count = frames.readNBytes(target, start, length);
+            if (count < length && !hasEnded.getAndSet(true)) {
+                padded.unread(padding);
+                var _ = frames.read();
+            }
+            return count;
         };
     }
 }

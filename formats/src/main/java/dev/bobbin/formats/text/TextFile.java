@@ -135,7 +135,12 @@ public final class TextFile implements AutoCloseable {
                 decompressed = codec.openDecoder(compressed);
             }
             return decompressed.readBytes(target, start, length);
-        } catch (IOException | MalformedInputException | IllegalArgumentException | IndexOutOfBoundsException e) {
+        } catch (IOException
+                | MalformedInputException
+                | IllegalArgumentException
+                | IllegalStateException
+                | ArithmeticException
+                | IndexOutOfBoundsException e) {
             throw new BobbinException(
                     ConnectorErrorCode.FILE_CORRUPT,
                     "File %s is truncated or not in %s format: %s"

@@ -11,6 +11,7 @@ import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.table.ColumnarFile;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.List;
 import java.util.Optional;
 
@@ -61,10 +62,26 @@ public record HiveColumnarFile(HiveFile file, ParquetFooter footer) implements C
         // Hive before version 2 names the columns of an ORC file _col0, _col1 and so on.
         boolean lacksNames = file.format().format() == HiveFormat.ORC
                 && fields.stream().allMatch(field -> field.header().name().matches("_col\\d+"));
-        if (file.format().matchesByName() && !lacksNames) {
-            return footer.schema().findField(column.name());
+        if (!file.format().matchesByName()) {
+            return fields.stream().skip(file.dataColumns().indexOf(column)).findFirst();
         }
-        return fields.stream().skip(file.dataColumns().indexOf(column)).findFirst();
+        return footer.schema()
+                .findField(column.name())
+                .or(() -> lacksNames ? findUnnamedField(column) : Optional.empty());
+    }
+
+    private Optional<ParquetField> findUnnamedField(Column column) {
+        List<ParquetField> fields = footer.schema().fields();
+        List<String> names = file.format().storedNames();
+        if (fields.size() > names.size()) {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                    ("File %s has %d columns without names, but its partition has %d, so they cannot be matched by name."
+                                    + " If only the last columns were dropped, set the table property orc.column.index.access=true; otherwise rewrite the file")
+                            .formatted(entry().location(), fields.size(), names.size()));
+        }
+        int index = names.indexOf(column.name());
+        return index < 0 ? Optional.empty() : fields.stream().skip(index).findFirst();
     }
 
     private static ParquetField enableCoercions(ParquetField field) {

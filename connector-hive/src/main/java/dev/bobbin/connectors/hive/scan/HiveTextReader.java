@@ -3,18 +3,11 @@ package dev.bobbin.connectors.hive.scan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Streams;
 import dev.bobbin.connectors.hive.serde.LineDecoder;
+import dev.bobbin.connectors.hive.serde.OlderTypes;
 import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.type.ArrayType;
-import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.Column;
-import dev.bobbin.core.type.MapType;
-import dev.bobbin.core.type.RowType;
-import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
-import dev.bobbin.core.type.TypeCoercion;
-import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.VectorBuilder;
@@ -104,11 +97,11 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
         }
     }
 
-    /** Text is parsed as the table's type. That would turn the values of an unrelated older type into NULLs. */
+    /** The values of an unrelated older type would become NULLs. */
     private void checkTypeChange(Column column) {
         int index = file.dataColumns().indexOf(column);
         List<Type> storedTypes = file.format().storedTypes();
-        if (index >= 0 && index < storedTypes.size() && !canParseAs(storedTypes.get(index), column.type())) {
+        if (index >= 0 && index < storedTypes.size() && !OlderTypes.canConvert(storedTypes.get(index), column.type())) {
             throw new BobbinException(
                     ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
                     "Column %s is %s in the table, but %s in the partition of %s"
@@ -118,31 +111,6 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
                                     storedTypes.get(index),
                                     file.entry().location()));
         }
-    }
-
-    private static boolean canParseAs(Type stored, Type target) {
-        return switch (stored) {
-            case ArrayType array ->
-                target instanceof ArrayType(Type elementType) && canParseAs(array.elementType(), elementType);
-            case MapType map ->
-                target instanceof MapType(Type keyType, Type valueType)
-                        && canParseAs(map.keyType(), keyType)
-                        && canParseAs(map.valueType(), valueType);
-            case RowType row ->
-                target instanceof RowType other
-                        && Streams.zip(
-                                        row.getFieldTypes().stream(),
-                                        other.getFieldTypes().stream(),
-                                        HiveTextReader::canParseAs)
-                                .allMatch(Boolean::booleanValue);
-            case VarcharType _, CharType _ ->
-                !(target instanceof ArrayType
-                        || target instanceof MapType
-                        || target instanceof RowType
-                        || target == SimpleType.VARBINARY);
-            case SimpleType.VARBINARY -> target == SimpleType.VARBINARY;
-            default -> target instanceof VarcharType || TypeCoercion.canCoerce(stored, target);
-        };
     }
 
     private BiConsumer<DecodedLine, VectorBuilder> createAppender(Column column) {

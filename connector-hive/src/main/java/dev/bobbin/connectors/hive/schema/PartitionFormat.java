@@ -6,6 +6,7 @@ import dev.bobbin.metastore.MetastoreColumn;
 import dev.bobbin.metastore.MetastoreStorage;
 import dev.bobbin.metastore.MetastoreTable;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -17,6 +18,7 @@ import java.util.TreeMap;
  *
  * @param matchesByName false if the n-th column of a file is the table's n-th
  * @param storedTypes the types of the partition's own columns, which may be older than the table's; none if {@code matchesByName}
+ * @param storedNames the names of the partition's own columns, if {@code matchesByName} and a file may call them {@code _col0} and so on
  * @param columnsWithDefaults the names of the columns that are not NULL in a file that lacks them
  * @param properties those of the table and of the SerDe that affect the decoding of text
  */
@@ -24,6 +26,7 @@ public record PartitionFormat(
         HiveFormat format,
         boolean matchesByName,
         List<Type> storedTypes,
+        List<String> storedNames,
         List<String> columnsWithDefaults,
         SortedMap<String, String> properties) {
     private static final String HEADER_KEY = "skip.header.line.count";
@@ -104,6 +107,11 @@ public record PartitionFormat(
                         : HiveTypeParser.parseColumns(table, columns, options.timestampPrecision()).stream()
                                 .map(Column::type)
                                 .toList(),
+                matchesByName && (format == HiveFormat.ORC || format == HiveFormat.JSON)
+                        ? columns.stream()
+                                .map(column -> column.name().toLowerCase(Locale.ROOT))
+                                .toList()
+                        : List.of(),
                 SparkTables.listColumnsWithDefaults(table),
                 properties);
     }

@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 public final class HiveValues {
     private static final Pattern FRACTION = Pattern.compile("^([-+]?)(?=\\.?\\d)(\\d*)\\.\\d*$");
     private static final Pattern DATE_TIME = Pattern.compile(
-            "(\\d{4})-(\\d\\d?)-(\\d\\d?)(?:[ T](\\d\\d?):(\\d\\d?)(?::(\\d\\d?)(?:\\.(\\d{0,9}))?)?Z?)?");
+            "([-+]?\\d{1,9})-(\\d\\d?)-(\\d\\d?)(?:[ T](\\d\\d?):(\\d\\d?)(?::(\\d\\d?)(?:\\.(\\d{0,9}))?)?Z?)?");
     private static final int MAX_DECIMAL_LENGTH = 1000;
 
     private HiveValues() {}
@@ -54,14 +54,16 @@ public final class HiveValues {
                 case SimpleType.REAL -> Optional.of(Value.of(Float.parseFloat(text)));
                 case SimpleType.DOUBLE -> Optional.of(Value.of(Double.parseDouble(text)));
                 case SimpleType.DATE ->
-                    parseDateTime(text, isLenient)
-                            .map(time -> Value.of(time.toLocalDate().toEpochDay()));
+                    parseDateTime(text.strip().split(" ", 2)[0], isLenient)
+                            .map(time -> time.toLocalDate().toEpochDay())
+                            .filter(day -> day == day.intValue())
+                            .map(Value::of);
                 case TimestampType timestamp ->
                     parseDateTime(text, isLenient).map(time -> toTimestamp(timestamp, time));
                 case DecimalType decimal -> parseDecimal(decimal, text);
                 default -> Types.isIntegral(type) ? parseInteger(type, text) : Optional.empty();
             };
-        } catch (NumberFormatException | DateTimeException _) {
+        } catch (NumberFormatException | DateTimeException | ArithmeticException _) {
             return Optional.empty();
         }
     }
@@ -115,7 +117,7 @@ public final class HiveValues {
     private static Value toTimestamp(TimestampType type, LocalDateTime time) {
         long unitNanos = LongMath.pow(10, 9 - type.precision());
         long nanos = (time.getLong(ChronoField.NANO_OF_SECOND) + unitNanos / 2) / unitNanos * unitNanos;
-        long micros = time.toEpochSecond(ZoneOffset.UTC) * 1_000_000 + nanos / 1000;
+        long micros = Math.addExact(Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), 1_000_000), nanos / 1000);
         return type.getRepresentation() == Representation.LONG
                 ? Value.of(micros)
                 : new Value.Int128Value(micros, (nanos % 1000 * 1000) << 32);

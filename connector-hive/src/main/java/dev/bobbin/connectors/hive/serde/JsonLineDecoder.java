@@ -3,6 +3,9 @@ package dev.bobbin.connectors.hive.serde;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.bobbin.connectors.hive.schema.HiveFormat;
+import dev.bobbin.connectors.hive.schema.PartitionFormat;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.ArrayType;
@@ -18,8 +21,12 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -35,12 +42,17 @@ final class JsonLineDecoder implements LineDecoder {
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
-    private final List<RowType.Field> fields;
+    private static final Pattern INTERNAL_NAME = Pattern.compile("_col(\\d{1,9})");
 
-    JsonLineDecoder(List<Column> columns, Set<String> scannedNames) {
-        fields = columns.stream()
-                .map(column ->
-                        new RowType.Field(scannedNames.contains(column.name()) ? column.name() : null, column.type()))
+    private final List<RowType.Field> columnFields;
+    private final Set<String> scannedNames;
+    private final PartitionFormat format;
+
+    JsonLineDecoder(PartitionFormat format, List<Column> columns, Set<String> scannedNames) {
+        this.format = format;
+        this.scannedNames = scannedNames;
+        columnFields = columns.stream()
+                .map(column -> new RowType.Field(column.name(), column.type()))
                 .toList();
     }
 
@@ -48,7 +60,7 @@ final class JsonLineDecoder implements LineDecoder {
     public IntFunction<Value> decodeLine(String line) {
         try (JsonParser parser = MAPPER.createParser(line)) {
             checkArgument(parser.nextToken() == JsonToken.START_OBJECT, "the line is not a JSON object");
-            List<Value> values = readFields(parser, fields);
+            List<Value> values = readFields(parser, columnFields, format.storedNames(), scannedNames::contains);
             checkArgument(parser.nextToken() == null, "the line has text after its JSON object");
             return values::get;
         } catch (JacksonException e) {
@@ -56,13 +68,20 @@ final class JsonLineDecoder implements LineDecoder {
         }
     }
 
-    private static List<Value> readFields(JsonParser parser, List<RowType.Field> fields) {
+    /** @param positionalNames the names for which the keys {@code _col0}, {@code _col1} and so on stand in Hive's SerDe */
+    private List<Value> readFields(
+            JsonParser parser, List<RowType.Field> fields, List<String> positionalNames, Predicate<String> isScanned) {
         List<Value> values = new ArrayList<>(Collections.nCopies(fields.size(), Value.NULL));
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String key = parser.currentName();
-            int index = Iterables.indexOf(fields, field -> key.equalsIgnoreCase(field.name()));
+            int index = findFieldIndex(fields, key);
+            if (index < 0 && format.format() == HiveFormat.JSON && key.startsWith("_col")) {
+                Matcher matcher = INTERNAL_NAME.matcher(key);
+                int position = matcher.matches() ? Integer.parseInt(matcher.group(1)) : Integer.MAX_VALUE;
+                index = position < positionalNames.size() ? findFieldIndex(fields, positionalNames.get(position)) : -1;
+            }
             parser.nextToken();
-            if (index < 0) {
+            if (index < 0 || !isScanned.test(getName(fields.get(index)))) {
                 parser.skipChildren();
             } else {
                 values.set(index, readValue(parser, fields.get(index).type(), key));
@@ -71,14 +90,24 @@ final class JsonLineDecoder implements LineDecoder {
         return values;
     }
 
-    private static Value readValue(JsonParser parser, Type type, String key) {
+    private static int findFieldIndex(List<RowType.Field> fields, String name) {
+        return Iterables.indexOf(fields, field -> name.equalsIgnoreCase(field.name()));
+    }
+
+    private static String getName(RowType.Field field) {
+        return Objects.requireNonNull(field.name());
+    }
+
+    private Value readValue(JsonParser parser, Type type, String key) {
         JsonToken token = parser.currentToken();
         if (token == JsonToken.VALUE_NULL) {
             return Value.NULL;
         }
         return switch (type) {
             case RowType row
-            when token == JsonToken.START_OBJECT -> new Value.RowValue(readFields(parser, row.fields()));
+            when token == JsonToken.START_OBJECT ->
+                new Value.RowValue(readFields(
+                        parser, row.fields(), Lists.transform(row.fields(), JsonLineDecoder::getName), _ -> true));
             case ArrayType(Type elementType)
             when token == JsonToken.START_ARRAY -> {
                 List<Value> elements = new ArrayList<>();

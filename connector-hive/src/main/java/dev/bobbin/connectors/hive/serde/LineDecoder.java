@@ -20,9 +20,11 @@ public interface LineDecoder {
     static LineDecoder create(PartitionFormat format, List<Column> columns, Set<String> scannedNames) {
         List<Type> types = columns.stream().map(Column::type).toList();
         return switch (format.format()) {
-            case TEXTFILE -> new LazySimpleDecoder(types, format.properties());
+            case TEXTFILE ->
+                OlderTypes.createDecoder(
+                        format.storedTypes(), types, stored -> new LazySimpleDecoder(stored, format.properties()));
             case CSV -> new OpenCsvDecoder(types, format.properties());
-            case JSON, OPENX_JSON -> new JsonLineDecoder(columns, scannedNames);
+            case JSON, OPENX_JSON -> new JsonLineDecoder(format, columns, scannedNames);
             case PARQUET, ORC -> throw new IllegalArgumentException(format.format() + " is not a text format");
         };
     }

@@ -2,6 +2,7 @@ package dev.bobbin.formats.parquet.type;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.SimpleType;
@@ -12,13 +13,29 @@ import dev.bobbin.core.vector.BytesVector;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Int128Vector;
 import dev.bobbin.core.vector.LongVector;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.core.vector.Vector;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.SchemaElement;
 
-/** The lossy conversions with which Hive and Trino fit stored values to a table's types: timestamps are rounded, and text is truncated. */
+/** The lossy conversions with which Hive and Trino fit stored values to a table's types: timestamps are rounded, and text is truncated. Hive also has its own text for some types. */
 public final class HiveCoercions {
-    private static final TimestampType NANOSECONDS = new TimestampType(9, false);
+    public static final TimestampType NANOSECONDS = new TimestampType(9, false);
     private static final TimestampType MICROSECONDS = new TimestampType(6, false);
+
+    private static final DateTimeFormatter TIMESTAMP_FORMAT = new DateTimeFormatterBuilder()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE)
+            .appendLiteral(' ')
+            .append(DateTimeFormatter.ISO_LOCAL_TIME)
+            .toFormatter(Locale.ROOT);
 
     private HiveCoercions() {}
 
@@ -26,6 +43,14 @@ public final class HiveCoercions {
     public static ValueConverter createConverter(SchemaElement element, Type target, WriterCalendar calendar) {
         Type source = PrimitiveTypes.getType(element);
         boolean isText = source instanceof VarcharType || source == SimpleType.VARBINARY;
+        if (isTextType(target) && source == SimpleType.BOOLEAN) {
+            return createFormatter(target, value -> formatBoolean(((Value.BooleanValue) value).value()));
+        }
+        if (isTextType(target) && source instanceof TimestampType) {
+            ValueConverter decoder = ValueConverter.create(element, NANOSECONDS, calendar);
+            ValueConverter formatter = createTimestampFormatter(target);
+            return values -> formatter.convert(decoder.convert(values));
+        }
         return switch (target) {
             case VarcharType varchar
             when isText && !varchar.isUnbounded() -> values -> truncateText((BytesVector) values, varchar.length());
@@ -40,6 +65,44 @@ public final class HiveCoercions {
             }
             default -> ValueConverter.create(element, target, calendar);
         };
+    }
+
+    public static boolean isTextType(Type type) {
+        return type instanceof VarcharType || type instanceof CharType;
+    }
+
+    /** Converts values of the type {@link #NANOSECONDS} to the text type {@code target}. */
+    public static ValueConverter createTimestampFormatter(Type target) {
+        return createFormatter(target, value -> formatTimestamp((Value.Int128Value) value));
+    }
+
+    /** Converts ORC's {@code binary} to the text type {@code target}. In Parquet, such a column is text without an annotation. */
+    public static ValueConverter createBinaryFormatter(Type target) {
+        return createFormatter(
+                target, value -> HexFormat.ofDelimiter(" ").formatHex(((Value.BytesValue) value).value()));
+    }
+
+    /** @param formatter returns ASCII text */
+    private static ValueConverter createFormatter(Type target, Function<Value, String> formatter) {
+        int maxLength = target instanceof CharType(int length) ? length : ((VarcharType) target).length();
+        return values -> Vector.of(
+                target,
+                IntStream.range(0, values.size())
+                        .mapToObj(row -> Ascii.truncate(formatter.apply(values.getValue(row)), maxLength, ""))
+                        .<Value>map(text -> Value.of(target instanceof CharType ? text.stripTrailing() : text))
+                        .toList());
+    }
+
+    public static String formatBoolean(boolean value) {
+        return value ? "TRUE" : "FALSE";
+    }
+
+    /** The fraction has no trailing zeros. */
+    public static String formatTimestamp(Value.Int128Value timestamp) {
+        return TIMESTAMP_FORMAT.format(LocalDateTime.ofEpochSecond(
+                Math.floorDiv(timestamp.high(), 1_000_000),
+                Math.floorMod(timestamp.high(), 1_000_000) * 1000 + (int) (timestamp.low() >>> 32) / 1000,
+                ZoneOffset.UTC));
     }
 
     private static FlatVector roundTimestamps(FlatVector values, int precision) {

@@ -3,18 +3,23 @@ package dev.bobbin.formats.text;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.CloseShieldInputStream;
 
-/** Decompresses all members of a gzip file. Unlike {@code GZIPInputStream}, it fails if anything but zeros or line breaks follows a member. */
-final class GzipMembers {
+/** Decompresses all members of a concatenated file. It fails if anything but zeros or line breaks follows a member. */
+final class CompressedMembers {
+    interface Opener {
+        /** At its end, the result must have consumed exactly one member of {@code input}, which supports mark and reset. */
+        InputStream openMember(InputStream input) throws IOException;
+    }
+
+    private final Opener opener;
     private final InputStream compressed;
     private InputStream member;
 
-    GzipMembers(InputStream input) throws IOException {
-        // The library needs mark and reset to stop exactly at the end of a member.
+    CompressedMembers(InputStream input, Opener opener) throws IOException {
+        this.opener = opener;
         compressed = new BufferedInputStream(input);
-        member = openMember(compressed);
+        member = opener.openMember(CloseShieldInputStream.wrap(compressed));
     }
 
     /** Returns the number of bytes read, which is less than {@code length} only at the end of the file. */
@@ -22,7 +27,7 @@ final class GzipMembers {
         int count = member.readNBytes(target, start, length);
         while (count < length && skipPadding()) {
             member.close();
-            member = openMember(compressed);
+            member = opener.openMember(CloseShieldInputStream.wrap(compressed));
             count += member.readNBytes(target, start + count, length - count);
         }
         return count;
@@ -37,9 +42,5 @@ final class GzipMembers {
         } while (next == 0 || next == '\n' || next == '\r');
         compressed.reset();
         return next > 0;
-    }
-
-    private static InputStream openMember(InputStream compressed) throws IOException {
-        return new GzipCompressorInputStream(CloseShieldInputStream.wrap(compressed));
     }
 }

@@ -1,0 +1,145 @@
+package dev.bobbin.formats.text;
+
+import io.airlift.compress.v3.Decompressor;
+import io.airlift.compress.v3.lzo.LzoDecompressor;
+import io.airlift.compress.v3.lzo.LzopHadoopStreams;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+
+/**
+ * Decompresses chunks that follow their lengths. The library's streams allocate any length that a file states, and some end silently
+ * inside a block.
+ */
+abstract class BlockStream extends InputStream {
+    /** Hadoop and lzop write chunks of 256 KiB by default. */
+    private static final int MAX_CHUNK_BYTES = 16 << 20;
+
+    final DataInputStream input;
+    private final Decompressor decompressor;
+    private ByteBuffer chunk = ByteBuffer.allocate(0);
+    private boolean hasEnded;
+
+    /** @param input supports mark and reset */
+    private BlockStream(InputStream input, Decompressor decompressor) {
+        this.input = new DataInputStream(input);
+        this.decompressor = decompressor;
+    }
+
+    /** Loads the next chunk. Returns false at the end of the stream. */
+    abstract boolean advanceChunk() throws IOException;
+
+    @Override
+    public int read() throws IOException {
+        byte[] single = new byte[1];
+        return read(single, 0, 1) < 0 ? -1 : single[0] & 0xFF;
+    }
+
+    @Override
+    public int read(byte[] target, int start, int length) throws IOException {
+        while (!hasEnded && !chunk.hasRemaining()) {
+            hasEnded = !advanceChunk();
+        }
+        if (hasEnded) {
+            return -1;
+        }
+        int count = Math.min(length, chunk.remaining());
+        chunk.get(target, start, count);
+        return count;
+    }
+
+    final int readLength(int maxLength) throws IOException {
+        int length = ByteBuffer.wrap(readStoredBytes(Integer.BYTES)).getInt();
+        if (length < 0 || length > maxLength) {
+            throw new IOException(
+                    "the block length %d is not between 0 and %d; only Hadoop's block format is supported, not the codec's frame format"
+                            .formatted(length, maxLength));
+        }
+        return length;
+    }
+
+    final byte[] readStoredBytes(int length) throws IOException {
+        byte[] bytes = input.readNBytes(length);
+        if (bytes.length < length) {
+            throw new EOFException("the file ends inside a block");
+        }
+        return bytes;
+    }
+
+    final void setChunk(byte[] bytes) {
+        chunk = ByteBuffer.wrap(bytes);
+    }
+
+    /** Returns the decompressed length. */
+    final int decompressChunk(byte[] stored, int maxLength) {
+        byte[] output = chunk.capacity() < maxLength ? new byte[maxLength] : chunk.array();
+        chunk = ByteBuffer.wrap(output, 0, decompressor.decompress(stored, 0, stored.length, output, 0, maxLength));
+        return chunk.remaining();
+    }
+
+    /** Hadoop's format: a block is its decompressed length, then chunks, each after its compressed length. */
+    static final class Hadoop extends BlockStream {
+        private int remainingBlockBytes;
+
+        Hadoop(InputStream input, Decompressor decompressor) {
+            super(input, decompressor);
+        }
+
+        @Override
+        boolean advanceChunk() throws IOException {
+            while (remainingBlockBytes == 0) {
+                input.mark(1);
+                if (input.read() < 0) {
+                    return false;
+                }
+                input.reset();
+                remainingBlockBytes = readLength(Integer.MAX_VALUE);
+            }
+            remainingBlockBytes -= decompressChunk(
+                    readStoredBytes(readLength(MAX_CHUNK_BYTES)), Math.min(remainingBlockBytes, MAX_CHUNK_BYTES));
+            return true;
+        }
+    }
+
+    /** One member of an lzop file: a header, then chunks, each after both of its lengths and its checksums, then a length of 0. */
+    static final class Lzop extends BlockStream {
+        private static final int FLAGS_OFFSET = 17;
+        /** The flags of an Adler-32 and a CRC-32 of each decompressed chunk. */
+        private static final int CONTENT_CHECKSUM_FLAGS = 0x101;
+        /** Likewise of each compressed chunk. */
+        private static final int STORED_CHECKSUM_FLAGS = 0x202;
+
+        private final int flags;
+
+        Lzop(InputStream member) throws IOException {
+            super(member, new LzoDecompressor());
+            input.mark(FLAGS_OFFSET + Integer.BYTES);
+            flags = ByteBuffer.wrap(readStoredBytes(FLAGS_OFFSET + Integer.BYTES))
+                    .getInt(FLAGS_OFFSET);
+            input.reset();
+            // The library verifies and consumes the header.
+            var _ = new LzopHadoopStreams().createInputStream(input);
+        }
+
+        @Override
+        boolean advanceChunk() throws IOException {
+            int length = readLength(MAX_CHUNK_BYTES);
+            if (length == 0) {
+                return false;
+            }
+            int storedLength = readLength(2 * MAX_CHUNK_BYTES);
+            input.skipNBytes((long) Integer.BYTES
+                    * Integer.bitCount(
+                            flags & (CONTENT_CHECKSUM_FLAGS | (storedLength < length ? STORED_CHECKSUM_FLAGS : 0))));
+            byte[] stored = readStoredBytes(storedLength);
+            if (storedLength == length) {
+                setChunk(stored);
+            } else if (decompressChunk(stored, length) != length) {
+                throw new IOException("a block has fewer than its %d bytes".formatted(length));
+            }
+            return true;
+        }
+    }
+}

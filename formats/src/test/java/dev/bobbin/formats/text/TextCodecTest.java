@@ -1,0 +1,111 @@
+package dev.bobbin.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import com.sun.management.ThreadMXBean;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalStorage;
+import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
+import io.airlift.compress.v3.lzo.LzoHadoopStreams;
+import io.airlift.compress.v3.lzo.LzopHadoopStreams;
+import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
+import io.airlift.compress.v3.zstd.ZstdOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class TextCodecTest {
+    private static final String SHORT_TEXT = "first,line\n".repeat(9);
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @EnumSource
+    void readsAllPartsOfAConcatenatedFile(TextCodec codec) throws IOException {
+        String longText = new SplittableRandom(1)
+                .longs(40_000)
+                .mapToObj(number -> number + "\n")
+                .collect(Collectors.joining());
+        byte[] file = Bytes.concat(
+                compressText(codec, SHORT_TEXT),
+                compressText(codec, longText),
+                compressText(codec, ""),
+                compressText(codec, "x"));
+        assertThat(readText(codec, file).equals(SHORT_TEXT + longText + "x")).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void failsForAFileThatEndsInsideAPart(TextCodec codec) throws IOException {
+        byte[] part = compressText(codec, SHORT_TEXT);
+        for (int length = 1; length < part.length; length++) {
+            byte[] file = Bytes.concat(part, Arrays.copyOf(part, length));
+            assertThatThrownBy(() -> readText(codec, file), "length %d", length).hasMessageContaining("is truncated");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void corruptBytesGiveTextOrANamedErrorWithoutALargeAllocation(TextCodec codec) throws IOException {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        byte[] original = compressText(codec, SHORT_TEXT);
+        for (int index = 0; index < original.length; index++) {
+            byte[] file = original.clone();
+            file[index] ^= 0x0C;
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+            try {
+                var _ = readText(codec, file);
+            } catch (BobbinException e) {
+                assertThat(e.getFailure().name()).isEqualTo("FILE_CORRUPT");
+            }
+            assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                    .as("index %d", index)
+                    .isLessThan(64 << 20);
+        }
+    }
+
+    private String readText(TextCodec codec, byte[] content) throws IOException {
+        FileStorage storage = new LocalStorage();
+        Path path = Files.write(root.resolve("a." + codec), content);
+        try (TextFile file = new TextFile(storage, storage.describeFile(path.toString()))) {
+            while (file.extendBuffer()) {
+                assertThat(file.getPosition()).isZero();
+            }
+            return new String(file.getBuffer(), UTF_8);
+        }
+    }
+
+    private static byte[] compressText(TextCodec codec, String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = switch (codec) {
+            case GZ -> new GZIPOutputStream(bytes);
+            case BZ2 -> new BZip2CompressorOutputStream(bytes, 1);
+            case DEFLATE -> new DeflaterOutputStream(bytes);
+            case ZST -> new ZstdOutputStream(bytes);
+            case SNAPPY -> new SnappyHadoopStreams().createOutputStream(bytes);
+            case LZ4 -> new Lz4HadoopStreams().createOutputStream(bytes);
+            case LZO -> new LzopHadoopStreams().createOutputStream(bytes);
+            case LZO_DEFLATE -> new LzoHadoopStreams().createOutputStream(bytes);
+        }) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
+    }
+}
