@@ -28,7 +28,7 @@ public enum Format {
     BLOCK_ENCODING(3),
     AGGREGATE_STATE(5),
     /** The stages of a query, and the values, order and blocks of each task's output, which a retry on another build must reproduce. */
-    OPERATOR_OUTPUT(1);
+    OPERATOR_OUTPUT(2);
 
     private final int version;
 

@@ -6,6 +6,7 @@ import dev.bobbin.functions.kernel.Arguments;
 import dev.bobbin.functions.kernel.ValueLimits;
 import dev.bobbin.functions.signature.Declarations;
 import dev.bobbin.geospatial.operation.Constructions;
+import dev.bobbin.geospatial.operation.OrientedEnvelope;
 import dev.bobbin.geospatial.operation.Overlays;
 import dev.bobbin.geospatial.operation.Reprojector;
 import dev.bobbin.geospatial.value.Geometries;
@@ -13,8 +14,6 @@ import dev.bobbin.geospatial.value.GeometryErrors;
 import dev.bobbin.geospatial.value.GeometryValue;
 import dev.bobbin.geospatial.value.YieldPoints;
 import java.util.List;
-import org.locationtech.jts.algorithm.MinimumAreaRectangle;
-import org.locationtech.jts.algorithm.MinimumBoundingCircle;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.PrecisionModel;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
@@ -76,13 +75,9 @@ final class GeometryOperations {
                 "Smallest axis-parallel rectangle around a geometry",
                 geometry -> Constructions.createRectangle(geometry.getEnvelopeInternal()));
         functions.addUnary(
-                "st_orientedenvelope",
-                "Smallest rectangle around a geometry",
-                MinimumAreaRectangle::getMinimumRectangle);
+                "st_orientedenvelope", "Smallest rectangle around a geometry", OrientedEnvelope::computeRectangle);
         functions.addUnary(
-                "st_minimumboundingcircle",
-                "Smallest circle around a geometry",
-                geometry -> new MinimumBoundingCircle(geometry).getCircle());
+                "st_minimumboundingcircle", "Smallest circle around a geometry", Constructions::computeBoundingCircle);
         functions.addUnary(
                 "st_pointonsurface",
                 "Point that lies in a geometry",

@@ -5,6 +5,7 @@ import static dev.bobbin.functions.kernel.Errors.requireArgument;
 import dev.bobbin.functions.kernel.Output;
 import dev.bobbin.geospatial.measure.DistanceMetric;
 import dev.bobbin.geospatial.value.Geometries;
+import dev.bobbin.geospatial.value.IntersectionMatrices;
 import dev.bobbin.geospatial.value.SpatialPredicate;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -51,7 +52,7 @@ final class GeometryRelations {
                     requireArgument(
                             MATRIX_PATTERN.matcher(pattern).matches(),
                             "A DE-9IM pattern has nine of the characters TF012*");
-                    out.writeBoolean(RelateNG.relate(first.getGeometry(), second.getGeometry())
+                    out.writeBoolean(IntersectionMatrices.computeMatrix(first.getGeometry(), second.getGeometry())
                             .matches(pattern.toUpperCase(Locale.ROOT)));
                 });
         functions.addBinary(

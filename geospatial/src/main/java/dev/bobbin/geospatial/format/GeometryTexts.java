@@ -5,12 +5,17 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
+import dev.bobbin.geospatial.value.Geometries;
 import dev.bobbin.geospatial.value.GeometryErrors;
 import dev.bobbin.geospatial.value.GeometryValue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.locationtech.jts.geom.Geometry;
+import org.locationtech.jts.geom.GeometryCollection;
 import org.locationtech.jts.geom.GeometryFactory;
+import org.locationtech.jts.geom.util.GeometryEditor;
+import org.locationtech.jts.geom.util.LinearComponentExtracter;
+import org.locationtech.jts.geom.util.PointExtracter;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
 import org.locationtech.jts.io.WKTWriter;
@@ -18,6 +23,7 @@ import org.locationtech.jts.io.geojson.GeoJsonReader;
 import org.locationtech.jts.io.geojson.GeoJsonWriter;
 import org.locationtech.jts.io.kml.KMLReader;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Converts geometries to and from WKT, EWKT, GeoJSON and KML. The parsers of JTS recurse, so the nesting is checked first. */
@@ -25,6 +31,9 @@ public final class GeometryTexts {
     private static final int MAX_DEPTH = 200;
     private static final Pattern SRID_PREFIX =
             Pattern.compile("\\s*SRID\\s*=\\s*([^;\\s]*)\\s*;", Pattern.CASE_INSENSITIVE);
+    private static final Pattern TEXT_AFTER_EMPTY =
+            Pattern.compile("[^(]*?\\bEMPTY\\b\\s*+\\S", Pattern.CASE_INSENSITIVE);
+    private static final Pattern KML_COORDINATES = Pattern.compile("<(\\w++:)?coordinates\\b");
 
     private GeometryTexts() {}
 
@@ -39,6 +48,9 @@ public final class GeometryTexts {
                     || (character == ')' && depth <= 0 && !text.substring(i + 1).isBlank())) {
                 throw GeometryErrors.create("Invalid WKT: %s", text);
             }
+        }
+        if (TEXT_AFTER_EMPTY.matcher(text).lookingAt()) {
+            throw GeometryErrors.create("Invalid WKT: %s", text);
         }
         try {
             return new WKTReader().read(text);
@@ -63,7 +75,10 @@ public final class GeometryTexts {
 
     public static String formatWkt(GeometryValue value) {
         return value.hasZ()
-                ? new WKTWriter(3).write(value.getGeometry()).replace(" Z(", " Z (")
+                ? new WKTWriter(3)
+                        .write(value.getGeometry())
+                        .replace(" Z(", " Z (")
+                        .replace(" ZEMPTY", " Z EMPTY")
                 : value.getGeometry().toText();
     }
 
@@ -75,7 +90,9 @@ public final class GeometryTexts {
         String type;
         try {
             // Jackson limits the nesting.
-            type = JsonMapper.shared().readTree(text).path("type").asString("");
+            JsonNode document = JsonMapper.shared().readTree(text);
+            type = document.path("type").asString("");
+            checkPositions(document);
         } catch (JacksonException e) {
             throw GeometryErrors.create("Invalid GeoJSON: %s", e.getOriginalMessage());
         }
@@ -89,10 +106,35 @@ public final class GeometryTexts {
         }
     }
 
+    /** JTS reads a missing coordinate as 0. */
+    private static void checkPositions(JsonNode node) {
+        if (node.isObject()) {
+            checkPositions(node.path("coordinates"));
+            checkPositions(node.path("geometries"));
+            return;
+        }
+        boolean hasPositions =
+                node.valueStream().anyMatch(element -> element.path(0).isNumber());
+        if ((node.size() == 1 && node.path(0).isNumber())
+                || (hasPositions && node.valueStream().anyMatch(JsonNode::isEmpty))) {
+            throw GeometryErrors.create("Invalid GeoJSON: a position has fewer than two numbers");
+        }
+        node.forEach(GeometryTexts::checkPositions);
+    }
+
     public static String formatGeoJson(Geometry geometry) {
         GeoJsonWriter writer = new GeoJsonWriter();
         writer.setEncodeCRS(false);
-        return writer.write(geometry);
+        return writer.write(removeEmptyMembers(geometry));
+    }
+
+    /** GeoJSON has no empty position, line or ring, and JTS writes nothing between the commas for one. */
+    private static Geometry removeEmptyMembers(Geometry geometry) {
+        return geometry.getClass() == GeometryCollection.class
+                ? Geometries.createCollection(Geometries.listElements(geometry).stream()
+                        .map(GeometryTexts::removeEmptyMembers)
+                        .toList())
+                : new GeometryEditor().edit(geometry, new GeometryEditor.NoOpGeometryOperation());
     }
 
     public static Geometry parseKml(String text) {
@@ -102,10 +144,21 @@ public final class GeometryTexts {
             throw GeometryErrors.create(
                     "Invalid KML: it has a DOCTYPE or more than %d MultiGeometry elements", MAX_DEPTH);
         }
+        Geometry geometry;
         try {
-            return requireNonNull(new KMLReader().read(text));
+            geometry = requireNonNull(new KMLReader().read(text));
         } catch (ParseException | RuntimeException e) {
             throw GeometryErrors.create("Invalid KML (%s): %s", e.getMessage(), text);
         }
+        // JTS skips a second ring of one boundary, a ring outside a polygon, and whatever follows the first geometry.
+        long elementCount = KML_COORDINATES.matcher(text).results().count();
+        int readCount = PointExtracter.getPoints(geometry).size()
+                + LinearComponentExtracter.getLines(geometry).size();
+        if (readCount < elementCount) {
+            throw GeometryErrors.create(
+                    "Unsupported KML: %d of its %d coordinates elements form one geometry. Give each ring a boundary element of its own, and put several geometries in a MultiGeometry",
+                    readCount, elementCount);
+        }
+        return geometry;
     }
 }

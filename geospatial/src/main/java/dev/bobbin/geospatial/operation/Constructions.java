@@ -5,6 +5,7 @@ import dev.bobbin.geospatial.value.GeometryErrors;
 import dev.bobbin.geospatial.value.YieldPoints;
 import java.util.ArrayList;
 import java.util.List;
+import org.locationtech.jts.algorithm.MinimumBoundingCircle;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Envelope;
 import org.locationtech.jts.geom.Geometry;
@@ -114,6 +115,11 @@ public final class Constructions {
         return YieldPoints.callCancelably(() -> geometry.buffer(distance, BUFFER_SEGMENTS_PER_QUADRANT));
     }
 
+    /** JTS takes the only vertex of several equal points for the end of a ring, and drops it. Their hull is one point. */
+    public static Geometry computeBoundingCircle(Geometry geometry) {
+        return new MinimumBoundingCircle(geometry.convexHull()).getCircle();
+    }
+
     public static Geometry mergeLines(Geometry lines) {
         LineMerger merger = new LineMerger();
         if (lines instanceof Lineal) {
@@ -122,9 +128,8 @@ public final class Constructions {
         return Geometries.FACTORY.buildGeometry(merger.getMergedLineStrings());
     }
 
-    /** The result is normalized, because the order in which JTS finds the rings depends on identity hashes. */
     public static Geometry polygonizeLines(List<Geometry> lines) {
-        Polygonizer polygonizer = new Polygonizer();
+        Polygonizer polygonizer = new OrderedPolygonizer();
         polygonizer.add(lines);
         return polygonizer.getGeometry().norm();
     }

@@ -9,7 +9,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
+import org.locationtech.jts.geom.LineString;
 import org.locationtech.jts.geom.MultiLineString;
+import org.locationtech.jts.geom.Point;
+import org.locationtech.jts.geom.Polygon;
+import org.locationtech.jts.geom.Polygonal;
 import org.locationtech.jts.geom.TopologyException;
 import org.locationtech.jts.geom.util.GeometryFixer;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
@@ -55,34 +59,68 @@ public final class Overlays {
         if (!isHeterogeneous(left) && !isHeterogeneous(right)) {
             return OverlayNGRobust.overlay(left, right, operation);
         }
-        List<Geometry> first = splitByDimension(left);
-        List<Geometry> second = splitByDimension(right);
         Stream<Geometry> parts = switch (operation) {
             case OverlayNG.INTERSECTION ->
-                first.stream().flatMap(part -> second.stream().map(other -> overlayPair(part, other, operation)));
-            case OverlayNG.DIFFERENCE -> subtractAll(first, second);
-            case OverlayNG.SYMDIFFERENCE -> Stream.concat(subtractAll(first, second), subtractAll(second, first));
+                isHeterogeneous(right) ? intersectAll(left, right) : intersectAll(right, left);
+            case OverlayNG.DIFFERENCE -> subtractAll(left, right);
+            case OverlayNG.SYMDIFFERENCE -> Stream.concat(subtractAll(left, right), subtractAll(right, left));
             default -> Stream.of(left, right);
         };
         return uniteParts(parts.toList());
     }
 
-    private static Stream<Geometry> subtractAll(List<Geometry> minuends, List<Geometry> subtrahends) {
-        return minuends.stream()
-                .map(part -> subtrahends.stream()
-                        .reduce(part, (rest, other) -> overlayPair(rest, other, OverlayNG.DIFFERENCE)));
+    /** What lies on the lines of {@code collection} is not also intersected with its polygons, which would give a slightly moved copy. */
+    private static Stream<Geometry> intersectAll(Geometry geometry, Geometry collection) {
+        Stream.Builder<Geometry> intersections = Stream.builder();
+        for (Geometry part : splitByDimension(Geometries.streamParts(geometry))) {
+            Geometry rest = part;
+            for (Geometry other : splitOperand(collection, part)) {
+                intersections.add(overlayPair(rest, other, OverlayNG.INTERSECTION));
+                rest = other instanceof Polygonal ? rest : subtractPart(rest, other);
+            }
+        }
+        return intersections.build();
+    }
+
+    private static Stream<Geometry> subtractAll(Geometry minuend, Geometry subtrahend) {
+        return splitByDimension(Geometries.streamParts(minuend)).stream()
+                .map(part -> splitOperand(subtrahend, part).stream().reduce(part, Overlays::subtractPart));
+    }
+
+    /** A subtrahend of a lower dimension removes nothing, but would add rounded vertices. */
+    private static Geometry subtractPart(Geometry minuend, Geometry subtrahend) {
+        return subtrahend.getDimension() < minuend.getDimension()
+                ? minuend
+                : overlayPair(minuend, subtrahend, OverlayNG.DIFFERENCE);
+    }
+
+    /**
+     * Each overlay splits a line at rounded points, after which it no longer lies on the lines that it overlapped. So unless {@code part} is
+     * polygonal, it meets the rings of the polygons together with the lines.
+     */
+    private static List<Geometry> splitOperand(Geometry operand, Geometry part) {
+        Stream<Geometry> rings = Geometries.streamParts(operand)
+                .filter(member -> member instanceof Polygon && !(part instanceof Polygonal))
+                .flatMap(polygon -> Geometries.streamParts(polygon.getBoundary()))
+                .map(ring -> Geometries.FACTORY.createLineString(ring.getCoordinates()));
+        return splitByDimension(Stream.concat(Geometries.streamParts(operand), rings));
     }
 
     private static boolean isHeterogeneous(Geometry geometry) {
         return geometry.getClass() == GeometryCollection.class;
     }
 
-    private static List<Geometry> splitByDimension(Geometry geometry) {
-        return Geometries.streamParts(geometry)
+    /** Only polygons must not overlap. A union of lines would move them, since it splits them at rounded points. */
+    private static List<Geometry> splitByDimension(Stream<Geometry> parts) {
+        return parts
                 .collect(Collectors.groupingBy(Geometry::getDimension, TreeMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .map(Overlays::uniteParts)
+                .map(group -> switch (group.getFirst()) {
+                    case Point _ -> Geometries.FACTORY.createMultiPoint(group.toArray(Point[]::new));
+                    case LineString _ -> Geometries.FACTORY.createMultiLineString(group.toArray(LineString[]::new));
+                    default -> uniteParts(group);
+                })
                 .toList();
     }
 }

@@ -6,10 +6,8 @@ import dev.bobbin.geospatial.value.Geometries;
 import dev.bobbin.geospatial.value.GeometryErrors;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.locationtech.jts.geom.Geometry;
-import org.locationtech.proj4j.BasicCoordinateTransform;
-import org.locationtech.proj4j.CRSFactory;
-import org.locationtech.proj4j.CoordinateTransform;
 import org.locationtech.proj4j.Proj4jException;
 import org.locationtech.proj4j.ProjCoordinate;
 
@@ -19,7 +17,7 @@ public final class Reprojector {
 
     private record SridPair(int source, int target) {}
 
-    private final Map<SridPair, CoordinateTransform> transforms = new HashMap<>();
+    private final Map<SridPair, UnaryOperator<ProjCoordinate>> transforms = new HashMap<>();
 
     /** Keeps each Z as it is. */
     public Geometry transformGeometry(Geometry geometry, int targetSrid) {
@@ -34,11 +32,10 @@ public final class Reprojector {
         if (transforms.size() == MAX_CACHED_COUNT) {
             transforms.clear();
         }
-        CoordinateTransform transform = transforms.computeIfAbsent(srids, Reprojector::createTransform);
+        UnaryOperator<ProjCoordinate> transform = transforms.computeIfAbsent(srids, Reprojector::createTransform);
         return Geometries.editVertices(geometry, vertex -> {
             try {
-                ProjCoordinate result =
-                        transform.transform(new ProjCoordinate(vertex.x, vertex.y), new ProjCoordinate());
+                ProjCoordinate result = transform.apply(new ProjCoordinate(vertex.x, vertex.y));
                 vertex.setX(result.x);
                 vertex.setY(result.y);
             } catch (Proj4jException | IllegalStateException e) {
@@ -47,12 +44,18 @@ public final class Reprojector {
         });
     }
 
-    private static CoordinateTransform createTransform(SridPair srids) {
+    private static UnaryOperator<ProjCoordinate> createTransform(SridPair srids) {
         ThreadControl.yieldIfNeeded();
         try {
-            CRSFactory factory = new CRSFactory();
-            return new BasicCoordinateTransform(
-                    factory.createFromName("EPSG:" + srids.source()), factory.createFromName("EPSG:" + srids.target()));
+            CoordinateSystem source = new CoordinateSystem(srids.source());
+            CoordinateSystem target = new CoordinateSystem(srids.target());
+            if (source.hasSameDatum(target)) {
+                return point -> target.projectPoint(source.unprojectPoint(point));
+            }
+            source.checkDatumShift();
+            target.checkDatumShift();
+            return point ->
+                    target.projectPoint(target.shiftFromWgs84(source.shiftToWgs84(source.unprojectPoint(point))));
         } catch (RuntimeException e) {
             throw createError(srids, e);
         }

@@ -1,0 +1,50 @@
+package dev.bobbin.geospatial.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GeometryTextsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            MULTIPOINT (EMPTY, (1 2), EMPTY) | MULTIPOINT ((1 2))
+            MULTILINESTRING ((1 2, 3 4), EMPTY) | MULTILINESTRING ((1 2, 3 4))
+            POLYGON ((0 0, 1 0, 1 1, 0 0), EMPTY) | POLYGON ((0 0, 1 0, 1 1, 0 0))
+            GEOMETRYCOLLECTION (POINT EMPTY, MULTIPOINT ((1 2), EMPTY)) | GEOMETRYCOLLECTION (POINT EMPTY, MULTIPOINT ((1 2)))
+            """)
+    void geoJsonOmitsTheEmptyMembersThatItCannotRepresent(String text, String expected) {
+        assertThat(GeometryTexts.parseGeoJson(GeometryTexts.formatGeoJson(GeometryTexts.parseWkt(text))))
+                .hasToString(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"type\": \"Point\", \"coordinates\": [1]}",
+                "{\"type\": \"LineString\", \"coordinates\": [[], [1, 2]]}"
+            })
+    void refusesAnIncompletePosition(String text) {
+        assertThatThrownBy(() -> GeometryTexts.parseGeoJson(text)).hasMessageContaining("fewer than two numbers");
+    }
+
+    @Test
+    void refusesTextAfterAnEmptyGeometry() {
+        assertThatThrownBy(() -> GeometryTexts.parseWkt("POINT EMPTY, POINT (1 2)"))
+                .hasMessageContaining("Invalid WKT");
+    }
+
+    @Test
+    void refusesKmlWithARingThatWouldBeSkipped() {
+        String polygon =
+                "<Polygon><outerBoundaryIs>%1$s</outerBoundaryIs><innerBoundaryIs>%1$s%2$s</innerBoundaryIs></Polygon>";
+        String ring = "<LinearRing><coordinates>0,0 1,0 1,1 0,0</coordinates></LinearRing>";
+        assertThat(GeometryTexts.parseKml(polygon.formatted(ring, "")).getNumPoints())
+                .isEqualTo(8);
+        assertThatThrownBy(() -> GeometryTexts.parseKml(polygon.formatted(ring, ring)))
+                .hasMessageContaining("2 of its 3 coordinates elements");
+    }
+}
