@@ -26,6 +26,14 @@ public interface Table extends TableDescription {
         return false;
     }
 
+    /**
+     * Returns whether an undamaged table can have values that fail a scan. Such a failure shows that a row passed the table's filter, so the table is
+     * offered none of a user's conditions while the engine drops rows that the user must not see.
+     */
+    default boolean canHaveUnreadableValues() {
+        return false;
+    }
+
     /** Applies those conjuncts that the connector evaluates exactly as the engine does, and without an error. */
     default Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
         return Optional.empty();

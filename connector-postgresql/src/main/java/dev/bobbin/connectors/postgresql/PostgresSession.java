@@ -25,7 +25,7 @@ final class PostgresSession implements AutoCloseable {
      */
     private static final String SETTINGS = """
             SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '10min';
-            SET LOCAL TimeZone = 'UTC'; SET LOCAL synchronize_seqscans = off; SET LOCAL extra_float_digits = 3""";
+            SET LOCAL synchronize_seqscans = off; SET LOCAL extra_float_digits = 3""";
 
     /** Lets the server's statement timeout, which names the cause, expire before the socket's. */
     private static final int SOCKET_MARGIN_MILLIS = 5000;

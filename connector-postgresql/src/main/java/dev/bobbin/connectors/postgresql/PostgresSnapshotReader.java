@@ -7,20 +7,15 @@ import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.combined.SnapshotReader;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /** Runs the queries of all members in one transaction. */
 final class PostgresSnapshotReader implements SnapshotReader {
-    /** The rows of pg_class are the snapshot's, while pg_relation_filenode returns the current file. */
-    private static final String REWRITTEN_RELATIONS = """
-            SELECT relname FROM pg_catalog.pg_class
-            WHERE oid = ANY (ARRAY(SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid()))
-                AND relkind IN ('r', 'm') AND relfilenode NOT IN (0, pg_relation_filenode(oid))""";
+    private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
 
     private final PostgresSession session;
     private final PostgresTypes types;
@@ -38,54 +33,64 @@ final class PostgresSnapshotReader implements SnapshotReader {
         return session.executeRequest(connection -> {
             if (cursors.isEmpty()) {
                 lockRelations(connection);
+                PostgresRoleDefaults.applyDefaults(connection);
             }
             if (cursors.size() == memberIndex) {
                 cursors.add(new PostgresCursor(connection, members.get(memberIndex)));
-                checkNoRewrite(connection);
+                PostgresCatalogChanges.checkNoChange(connection);
+                checkColumns(connection, decodeRelation(members.get(memberIndex)));
             }
-            return cursors.getLast().readBatch();
+            Batch batch = cursors.getLast().readBatch();
+            if (batch.rowCount() == 0) {
+                // A function in a view opens its tables only when it runs.
+                PostgresCatalogChanges.checkNoChange(connection);
+            }
+            return batch;
         });
     }
 
-    /** The locks precede the snapshot, because a table that TRUNCATE or ALTER TABLE rewrites after it would appear empty. */
+    /**
+     * The locks precede the snapshot, so that TRUNCATE and ALTER TABLE wait for the scan instead of causing its retry. A relation that the role
+     * cannot lock is locked by its cursor.
+     */
     private void lockRelations(Connection connection) throws SQLException {
-        List<PostgresRelation> relations = members.stream()
-                .map(member -> RecordCodec.decode(member.table().payload(), PostgresRelation.class))
-                .distinct()
-                .toList();
-        String names = relations.stream()
+        List<String> names = members.stream()
+                .map(PostgresSnapshotReader::decodeRelation)
                 .filter(PostgresRelation::isLockable)
                 .map(PostgresRelation::sqlName)
+                .distinct()
                 .sorted()
-                .collect(Collectors.joining(", "));
-        if (!names.isEmpty()) {
+                .toList();
+        for (String name : names) {
+            Savepoint savepoint = connection.setSavepoint();
             try (Statement statement = connection.createStatement()) {
-                statement.execute("LOCK TABLE %s IN ACCESS SHARE MODE".formatted(names));
+                statement.execute("LOCK TABLE %s IN ACCESS SHARE MODE".formatted(name));
+            } catch (SQLException e) {
+                // The lock of a view needs a privilege on each whole table below it, while its query needs one on some
+                // columns.
+                if (!INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState())) {
+                    throw e;
+                }
+                connection.rollback(savepoint);
             }
-        }
-        for (PostgresRelation planned : relations) {
-            if (!new PostgresMetadata(connection, types)
-                    .describeTable(planned.sqlName())
-                    .relation()
-                    .columns()
-                    .containsAll(planned.columns())) {
-                throw new BobbinException(
-                        ConnectorErrorCode.JDBC_NON_TRANSIENT_ERROR,
-                        "The columns of %s changed after the query was planned".formatted(planned.sqlName()));
-            }
+            connection.releaseSavepoint(savepoint);
         }
     }
 
-    /** A relation that LOCK TABLE cannot name, such as a materialized view, is locked only once its cursor is open. The retry takes a new snapshot. */
-    private static void checkNoRewrite(Connection connection) throws SQLException {
-        try (Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery(REWRITTEN_RELATIONS)) {
-            if (rows.next()) {
-                throw new BobbinException(
-                        ConnectorErrorCode.JDBC_ERROR,
-                        "%s was rewritten after the scan took its snapshot".formatted(rows.getString(1)));
-            }
+    private void checkColumns(Connection connection, PostgresRelation planned) throws SQLException {
+        if (!new PostgresMetadata(connection, types)
+                .describeTable(planned.sqlName())
+                .relation()
+                .columns()
+                .containsAll(planned.columns())) {
+            throw new BobbinException(
+                    ConnectorErrorCode.JDBC_NON_TRANSIENT_ERROR,
+                    "The columns of %s changed after the query was planned".formatted(planned.sqlName()));
         }
+    }
+
+    private static PostgresRelation decodeRelation(Pushdown.Member member) {
+        return RecordCodec.decode(member.table().payload(), PostgresRelation.class);
     }
 
     @Override

@@ -51,6 +51,11 @@ final class PostgresTable implements Table {
     }
 
     @Override
+    public boolean canHaveUnreadableValues() {
+        return true;
+    }
+
+    @Override
     public List<Column> getColumns() {
         return query.columns().stream().map(PostgresColumn::column).toList();
     }

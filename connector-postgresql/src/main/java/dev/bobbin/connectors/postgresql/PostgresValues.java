@@ -43,7 +43,11 @@ final class PostgresValues {
     private static final DateTimeFormatter BC_FORMAT = new DateTimeFormatterBuilder()
             .appendPattern("yyyy-MM-dd[ ")
             .append(DateTimeFormatter.ISO_LOCAL_TIME)
-            .appendPattern("][x] G")
+            .optionalEnd()
+            .optionalStart()
+            .appendOffset("+HH:mm:ss", "+00")
+            .optionalEnd()
+            .appendPattern(" G")
             .toFormatter(Locale.ENGLISH);
 
     interface ValueReader {

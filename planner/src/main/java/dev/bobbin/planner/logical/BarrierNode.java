@@ -24,7 +24,8 @@ public record BarrierNode(LogicalNode input) implements SingleInputNode {
                         : node));
     }
 
-    private static LogicalNode addSecurityBarrier(LogicalNode node) {
+    /** Returns {@code node} itself if it drops no unprotected rows. */
+    public static LogicalNode addSecurityBarrier(LogicalNode node) {
         return hasUnprotectedRows(node) ? new BarrierNode(node) : node;
     }
 

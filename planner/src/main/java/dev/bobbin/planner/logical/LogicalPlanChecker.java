@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks the invariants of a logical plan, so that a faulty pass fails its query by name instead of changing the result. */
 public final class LogicalPlanChecker {
@@ -37,7 +38,14 @@ public final class LogicalPlanChecker {
         idsByInput.forEach(inputIds::or);
         node.getExpressions().forEach(expression -> checkReferences(expression, inputIds));
         return switch (node) {
-            case ScanNode scan -> defineColumns(scan.outputs(), inputIds);
+            case ScanNode scan -> {
+                verify(
+                        Set.copyOf(scan.columns()).size() == scan.columns().size(),
+                        "%s left equal columns in %s",
+                        passName,
+                        scan.columns());
+                yield defineColumns(scan.outputs(), inputIds);
+            }
             case SharedNode shared -> {
                 checkTypes(shared.columns(), shared.outputs());
                 yield defineColumns(shared.outputs(), inputIds);

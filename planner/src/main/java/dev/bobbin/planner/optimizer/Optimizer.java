@@ -91,6 +91,10 @@ public final class Optimizer {
         Pass pruning = new Pass("Column pruning", node -> ColumnPruner.prune(node, outputIds));
         return List.of(
                 new Pass("Outer join simplification", OuterJoinSimplifier::simplify),
+                new Pass(
+                        "Protected filter push-down",
+                        node -> ConnectorPushdown.pushProtectedFilters(
+                                node, new PredicatePushdown(allocator, simplifier, true)::rewrite)),
                 new Pass("Predicate push-down", new PredicatePushdown(allocator, simplifier, true)::rewrite),
                 new Pass("Connector filter push-down", ConnectorPushdown::pushFilters),
                 pruning,

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Types;
@@ -16,6 +17,7 @@ import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.planner.logical.AggregateNames;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Aggregation;
+import dev.bobbin.planner.logical.BarrierNode;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeNode;
 import dev.bobbin.planner.logical.FilterNode;
@@ -31,17 +33,43 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** Offers the filters, aggregations and limits above scans to their tables. */
 public final class ConnectorPushdown {
     private ConnectorPushdown() {}
 
-    public static LogicalNode pushFilters(LogicalNode root) {
+    /**
+     * Offers the conditions inside each barrier to its tables with unreadable values, before any of the user's conditions enters. A barrier
+     * whose rows those tables then drop by themselves is removed.
+     */
+    public static LogicalNode pushProtectedFilters(LogicalNode root, UnaryOperator<LogicalNode> predicatePushdown) {
         return LogicalNodes.rewriteBottomUp(
                 root,
-                node -> node instanceof FilterNode(ScanNode scan, List<Expression> conjuncts)
-                        ? pushFilter(scan, conjuncts).orElse(node)
+                node -> node instanceof BarrierNode(LogicalNode input) && canHaveUnreadableValues(input)
+                        ? BarrierNode.addSecurityBarrier(
+                                pushFilters(predicatePushdown.apply(input), ConnectorPushdown::canHaveUnreadableValues))
                         : node);
+    }
+
+    public static LogicalNode pushFilters(LogicalNode root) {
+        return pushFilters(root, _ -> true);
+    }
+
+    private static LogicalNode pushFilters(LogicalNode node, Predicate<ScanNode> isOffered) {
+        ThreadControl.yieldIfNeeded();
+        if (node instanceof FilterNode(ScanNode scan, List<Expression> conjuncts)) {
+            return isOffered.test(scan) ? pushFilter(scan, conjuncts).orElse(node) : node;
+        }
+        Predicate<ScanNode> isOfferedBelow =
+                node instanceof BarrierNode ? isOffered.and(scan -> !canHaveUnreadableValues(scan)) : isOffered;
+        return node.rewriteInputs(input -> pushFilters(input, isOfferedBelow));
+    }
+
+    private static boolean canHaveUnreadableValues(LogicalNode node) {
+        return LogicalNodes.anyMatch(
+                node, each -> each instanceof ScanNode scan && scan.table().canHaveUnreadableValues());
     }
 
     /** The offer does not depend on column IDs or on the scan's other columns, so that equal filters give equal handles. */
@@ -95,7 +123,11 @@ public final class ConnectorPushdown {
                     arguments,
                     call.distinct(),
                     new Column(
-                            call.name().toUpperCase(Locale.ROOT) + "_" + calls.size(),
+                            "%s_%d_%d"
+                                    .formatted(
+                                            call.name().toUpperCase(Locale.ROOT),
+                                            scan.table().getHandle().pushdowns().size(),
+                                            calls.size()),
                             call.output().type())));
         }
         Pushdown.Grouping grouping = new Pushdown.Grouping(

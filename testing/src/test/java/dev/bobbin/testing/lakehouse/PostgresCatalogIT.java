@@ -13,6 +13,9 @@ import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Pushdown;
+import dev.bobbin.planner.Planner;
+import dev.bobbin.planner.metadata.AccessRules;
+import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
@@ -20,23 +23,27 @@ import dev.bobbin.spi.combined.CombinedTable;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.split.SplitListing;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
 import dev.bobbin.testkit.ConnectorContract;
 import dev.bobbin.testkit.Scans;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -213,12 +220,35 @@ class PostgresCatalogIT {
             min(name), max(name), max(folded), max(mood), min(day), max(local), min(zoned) FROM t | true
             folded, code, mood, flag, key, count(*) FROM t GROUP BY 1, 2, 3, 4, 5 HAVING count(*) > 1 | true
             DISTINCT folded FROM t | true
+            n, count(*) FROM (SELECT count(*) AS n FROM t GROUP BY amount) GROUP BY n | true
             avg(amount) FROM t | false
             max(ratio) FROM t | false
             min(code) FROM t | false
             count(*) FILTER (WHERE flag) FROM t | false""")
     void aggregationHasTheSameResult(String query, boolean isPushed) {
         assertSameResult("SELECT " + query, "pushed aggregate", isPushed);
+    }
+
+    @Test
+    void nestedAggregationsHaveTheSameResult() {
+        Random random = new Random(1);
+        List<String> functions = List.of("count", "sum", "min", "max");
+        for (int round = 0; round < 40; round++) {
+            String sql = "SELECT amount AS k, id AS v FROM t";
+            for (int level = random.nextInt(2, 4); level > 0; level--) {
+                String key = random.nextBoolean() ? "k" : "v";
+                sql = "SELECT %1$s AS k, %2$s(%3$s) AS v FROM (%4$s) GROUP BY %1$s%5$s"
+                        .formatted(
+                                key,
+                                functions.get(random.nextInt(functions.size())),
+                                random.nextBoolean() ? "k" : "v",
+                                sql,
+                                random.nextInt(4) == 0 ? " HAVING count(*) > 1" : "");
+            }
+            assertThat(HashMultiset.create(executeQuery(sql)))
+                    .as(sql)
+                    .isEqualTo(HashMultiset.create(executeQuery(sql.replace("FROM t", "FROM " + UNPUSHED))));
+        }
     }
 
     @Test
@@ -323,14 +353,154 @@ class PostgresCatalogIT {
         assertThat(Scans.readRows(catalog, combined)).hasSize(4);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            recreated | MATERIALIZED VIEW recreated AS SELECT 1 n | DROP MATERIALIZED VIEW recreated; CREATE MATERIALIZED VIEW recreated AS SELECT 1 n
+            swapped | MATERIALIZED VIEW swapped AS SELECT 1 n; CREATE MATERIALIZED VIEW next AS SELECT 2 n | ALTER TABLE swapped RENAME TO old; ALTER TABLE next RENAME TO swapped
+            months | TABLE months (n int) PARTITION BY LIST (n); CREATE TABLE may AS SELECT 5 n | ALTER TABLE months ATTACH PARTITION may FOR VALUES IN (5)
+            stock | TABLE stock AS SELECT 1 n; CREATE TABLE next_stock AS SELECT 1 n | DELETE FROM stock; ALTER TABLE next_stock INHERIT stock
+            parent | TABLE parent AS SELECT 1 n; CREATE TABLE child AS SELECT 1 n | DO $$BEGIN ALTER TABLE child INHERIT parent; EXCEPTION WHEN division_by_zero THEN END$$
+            live.sums | SCHEMA live CREATE TABLE sums (n int); CREATE SCHEMA staging CREATE TABLE sums (n int) | ALTER SCHEMA live RENAME TO old; ALTER SCHEMA staging RENAME TO live
+            late | TABLE reloaded AS SELECT 1 n; CREATE FUNCTION read_rows() RETURNS SETOF int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN QUERY TABLE reloaded; END'; CREATE VIEW late AS SELECT generate_series(1, 100) UNION ALL SELECT read_rows() | TRUNCATE reloaded; INSERT INTO reloaded VALUES (1)
+            """)
+    void aChangeOfTheCatalogAfterTheSnapshotFailsOnlyThatAttempt(String table, String definition, String change) {
+        executeInPostgres("CREATE " + definition);
+        Catalog catalog = loadCatalogs(Map.of()).getCatalog("pg");
+        Table combined = combineTables(catalog, "snapshot", table);
+        BatchSource scan = openScan(catalog, combined);
+        assertThat(scan.next()).isNotNull();
+        executeInPostgres(change);
+        assertThatThrownBy(() -> Scans.readRows(scan))
+                .hasMessageContaining("after the scan took its snapshot")
+                .isInstanceOfSatisfying(
+                        BobbinException.class,
+                        error -> assertThat(error.getFailure().retryable()).isTrue());
+        assertThat(Scans.readRows(catalog, combined)).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void maintenanceAndAbortedChangesAfterTheSnapshotCauseNoRetry() {
+        executeInPostgres("CREATE TABLE maintained AS SELECT 1 n");
+        Catalog catalog = loadCatalogs(Map.of()).getCatalog("pg");
+        BatchSource scan = openScan(catalog, combineTables(catalog, "snapshot", "maintained"));
+        assertThat(scan.next()).isNotNull();
+        executeInPostgres(
+                "CREATE INDEX ON maintained (n); ANALYZE maintained; CREATE ROLE guest; GRANT SELECT ON maintained TO guest; GRANT USAGE ON SCHEMA public TO guest");
+        executeInPostgres("BEGIN; ALTER TABLE maintained ALTER n SET STATISTICS 5; ROLLBACK");
+        assertThat(Scans.readRows(scan)).hasSize(1);
+    }
+
+    @Test
+    void readsAViewThatRestsOnAColumnPrivilege() {
+        executeInPostgres("""
+                CREATE ROLE viewer LOGIN; GRANT SELECT (id) ON t TO viewer;
+                CREATE VIEW first_id AS SELECT min(id) FROM t; ALTER VIEW first_id OWNER TO viewer""");
+        try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogs(Map.of("connection-user", "viewer")))) {
+            assertThat(executeQuery(runner, "TABLE first_id")).isEqualTo(executeQuery("VALUES 1"));
+        }
+    }
+
+    @Test
+    void evaluatesAViewWithTheZoneAndDateOrderOfTheRole() {
+        executeInPostgres("""
+                CREATE ROLE local LOGIN SUPERUSER; ALTER ROLE local SET timezone = 'Asia/Tokyo'; ALTER ROLE local SET datestyle = 'SQL, DMY';
+                ALTER ROLE local IN DATABASE postgres SET timezone = 'America/New_York';
+                CREATE VIEW local_days AS SELECT zoned::date AS day, '01/02/2026'::text::date AS parsed, zoned,
+                    ARRAY['0005-02-29 12:00Z BC'::timestamptz, '1800-01-01 00:00Z'] AS early FROM (VALUES ('2027-01-01 02:00Z'::timestamptz)) v(zoned)""");
+        try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogs(Map.of("connection-user", "local")))) {
+            assertThat(executeQuery(runner, "TABLE local_days")).isEqualTo(executeQuery("""
+                    SELECT DATE '2026-12-31', DATE '2026-02-01', TIMESTAMP '2027-01-01 02:00:00 UTC',
+                        ARRAY[TIMESTAMP '-0004-02-29 12:00:00 UTC', TIMESTAMP '1800-01-01 00:00:00 UTC']"""));
+        }
+    }
+
+    @Test
+    void evaluatesAViewInTheZoneOfTheServer() {
+        assertThat(readServerZone("bobbin", "timezone")).isEqualTo("Asia/Tokyo");
+        executeInPostgres("CREATE ROLE unprivileged LOGIN");
+        assertThat(readServerZone("unprivileged", "timezone", "log_timezone")).isEqualTo("Asia/Tokyo");
+    }
+
+    @Test
+    @ExpectedFailure("postgres-view-evaluated-in-utc")
+    void anUnprivilegedRoleGetsAServerZoneThatIsNotThatOfTheLog() {
+        executeInPostgres("CREATE ROLE uninformed LOGIN");
+        assertThat(readServerZone("uninformed", "timezone")).isEqualTo("Asia/Tokyo");
+    }
+
+    /** Returns the zone in which {@code role} evaluates a view while the server's {@code settings} are Asia/Tokyo. */
+    private static String readServerZone(String role, String... settings) {
+        executeInPostgres(
+                "CREATE OR REPLACE VIEW zone AS SELECT current_setting('TimeZone'); GRANT SELECT ON zone TO " + role);
+        Stream.of(settings).forEach(name -> executeInPostgres("ALTER SYSTEM SET %s = 'Asia/Tokyo'".formatted(name)));
+        reloadPostgres();
+        try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogs(Map.of("connection-user", role)))) {
+            return executeQuery(runner, "TABLE zone").getFirst().getFirst().toString();
+        } finally {
+            executeInPostgres("ALTER SYSTEM RESET ALL");
+            reloadPostgres();
+        }
+    }
+
+    private static void reloadPostgres() {
+        Instant start = Instant.now();
+        executeInPostgres("SELECT pg_reload_conf()");
+        ProcessCluster.waitUntil(
+                "the server has read its settings",
+                () -> executeInPostgres("SELECT WHERE pg_conf_load_time() >= '%s'".formatted(start)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lower(region) = 'eu'", "region IN (SELECT region FROM regions)", "region = 'EU'"})
+    void aFailureDoesNotShowWhetherAHiddenRowMatches(String rule) throws IOException {
+        assertThat(probeContracts(rule, "SELECT valid_until FROM contracts WHERE name = 'bob' AND salary >= 7"))
+                .isEqualTo(
+                        probeContracts(rule, "SELECT valid_until FROM contracts WHERE name = 'bob' AND salary >= 8"));
+        assertThat(probeContracts(rule, "SELECT salary FROM contracts WHERE salary > 0"))
+                .isEqualTo(executeQuery("VALUES 5").toString());
+    }
+
+    @Test
+    void aUsersConditionIsPushedBesideAPushedRule() throws IOException {
+        assertThat(probeContracts("region = 'EU'", "SELECT valid_until FROM contracts WHERE name <> 'eve'"))
+                .isEqualTo(executeQuery("VALUES DATE '2030-01-01'").toString());
+    }
+
+    @Test
+    @ExpectedFailure("postgres-error-reveals-hidden-rows")
+    void anUnreadableValueOfAHiddenRowFailsNoQuery() throws IOException {
+        assertThat(probeContracts("lower(name) = 'ann'", "SELECT valid_until FROM contracts"))
+                .isEqualTo(executeQuery("VALUES DATE '2030-01-01'").toString());
+    }
+
+    /** Returns the rows or the error of {@code sql} under the row filter {@code rule}. The dates of bob and eve are unreadable. */
+    private static String probeContracts(String rule, String sql) throws IOException {
+        executeInPostgres("""
+                CREATE TABLE IF NOT EXISTS regions AS SELECT 'EU' region;
+                CREATE TABLE IF NOT EXISTS contracts (name, region, salary, valid_until) AS
+                VALUES ('ann', 'EU', 5, DATE '2030-01-01'), ('bob', 'US', 7, 'infinity'), ('eve', 'EU', 0, 'infinity')""");
+        Path file = Files.writeString(directory.resolve("rules.json"), """
+                {"rules": [{"table": "contracts", "access": "read", "filter": "%s"}, {"access": "read"}]}""".formatted(rule));
+        Planner planner = new Planner(
+                loadCatalogs(Map.of()),
+                AccessRules.watch(Configuration.of(Map.of("security.access-rules-file", file.toString()))));
+        Session session = Session.of("test", "pg", "public", 0);
+        PlannedStatement.Query query = (PlannedStatement.Query) planner.plan(sql, session);
+        try {
+            return bobbin.execute(query, session).rows().toString();
+        } catch (BobbinException e) {
+            return e.getMessage();
+        }
+    }
+
     private static Table combineTables(Catalog catalog, String... names) {
-        Function<String, Table> tables = name -> Scans.getTable(catalog, "public", name);
         return new CombinedTable(
                 Stream.of(names)
-                        .map(tables)
+                        .map(name -> (name.contains(".") ? name : "public." + name).split("\\.", 2))
+                        .map(parts -> Scans.getTable(catalog, parts[0], parts[1]))
                         .map(table -> new Pushdown.Member(table.getHandle(), table.getColumns()))
                         .toList(),
-                handle -> tables.apply(handle.table()));
+                handle -> Scans.getTable(catalog, handle.schema(), handle.table()));
     }
 
     private static BatchSource openScan(Catalog catalog, Table table) {

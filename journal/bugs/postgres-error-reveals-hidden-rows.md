@@ -1,0 +1,14 @@
+# A scan error shows whether a hidden PostgreSQL row matches a user's condition
+
+- **Found by:** An independent tester of the access rules.
+- **Symptom:** A hidden row had the date `infinity`. Twenty queries that failed or succeeded gave its salary exactly.
+- **Cause:** The user's conditions were pushed to PostgreSQL while the rule's stayed in the engine, and the scan fails for a value that it cannot
+  convert.
+- **Fix:** The conditions inside a barrier are offered to such a table before the user's enter. If the table then drops all hidden rows, the barrier
+  is removed. Otherwise the table gets no further condition.
+- **Failed attempts:** None was run. A barrier that admits nothing was rejected, since a view that joins a large Iceberg table with PostgreSQL would
+  lose its pruning.
+- **Still open:** An unreadable value in a hidden row still fails every query of its column, whatever the conditions. Deferring that error needs an
+  error flag from the scan through the whole view. A damaged or mismatched file can fail depending on the conditions too; not tested.
+- **Cost:** Below a rule that is not pushed down, a lookup reads the whole table.
+- **Test:** `PostgresCatalogIT.aFailureDoesNotShowWhetherAHiddenRowMatches`. `anUnreadableValueOfAHiddenRowFailsNoQuery` is expected to fail.
