@@ -2,7 +2,6 @@ package dev.bobbin.formats.parquet.type;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.base.Ascii;
 import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.Representation;
 import dev.bobbin.core.type.SimpleType;
@@ -88,7 +87,8 @@ public final class HiveCoercions {
         return values -> Vector.of(
                 target,
                 IntStream.range(0, values.size())
-                        .mapToObj(row -> Ascii.truncate(formatter.apply(values.getValue(row)), maxLength, ""))
+                        .mapToObj(row -> formatter.apply(values.getValue(row)))
+                        .map(text -> text.substring(0, Math.min(text.length(), maxLength)))
                         .<Value>map(text -> Value.of(target instanceof CharType ? text.stripTrailing() : text))
                         .toList());
     }
