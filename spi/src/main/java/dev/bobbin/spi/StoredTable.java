@@ -58,6 +58,11 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     }
 
     @Override
+    public Optional<String> findOrderError(Column column) {
+        return contents.findOrderError(column);
+    }
+
+    @Override
     public Batch getSample(List<Column> columns) {
         return contents.getSample(columns);
     }

@@ -45,6 +45,11 @@ public interface TableDescription {
         return Optional.empty();
     }
 
+    /** Returns the cause and the remedy if a query must not order by {@code column}, because its inferred type would misorder its values. */
+    default Optional<String> findOrderError(Column column) {
+        return Optional.empty();
+    }
+
     /** Returns up to a few thousand rows from across the table, which stay valid. The same rows serve all columns. */
     Batch getSample(List<Column> columns);
 

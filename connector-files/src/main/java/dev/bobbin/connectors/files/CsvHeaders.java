@@ -16,7 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Compares the detected headers of a table's CSV files. One that shares no name with the others may be a data row. */
+/** Compares the detected headers of a table's CSV files. One that shares too few names with the others may be a data row. */
 final class CsvHeaders {
     private final ListMultimap<Set<String>, FileEntry> filesByHeader = LinkedListMultimap.create();
 
@@ -44,7 +44,7 @@ final class CsvHeaders {
         for (int previousCount = 0; previousCount < relatedNames.size(); ) {
             previousCount = relatedNames.size();
             unrelatedHeaders.stream()
-                    .filter(header -> !Collections.disjoint(relatedNames, header))
+                    .filter(header -> isRelated(header, relatedNames))
                     .forEachOrdered(relatedNames::addAll);
             unrelatedHeaders.removeIf(relatedNames::containsAll);
         }
@@ -63,10 +63,16 @@ final class CsvHeaders {
         return unrelatedCount > 0;
     }
 
+    /** Two data rows often share one value, such as a status. */
+    private static boolean isRelated(Set<String> header, Set<String> relatedNames) {
+        int sharedCount = Sets.intersection(header, relatedNames).size();
+        return sharedCount > 1 || 2 * sharedCount >= Math.min(header.size(), relatedNames.size());
+    }
+
     private BobbinException createError(FileEntry file, Set<String> header, Set<String> reference) {
         return new BobbinException(
                 ConnectorErrorCode.FILE_CORRUPT,
-                "The header %s of file %s shares no name with the header %s of file %s, so one may be a data row; if both are headers, set header to true in %s"
+                "The header %s of file %s shares too few names with the header %s of file %s, so one may be a data row; if both are headers, set header to true in %s"
                         .formatted(
                                 Texts.truncate(header.toString(), 300, "..."),
                                 file.location(),

@@ -29,6 +29,7 @@ record TextFileTable(
         List<Column> columns,
         boolean infersColumns,
         Map<String, TextColumn> sampledColumns,
+        Map<String, String> orderErrors,
         TableDirectory directory,
         List<TextFormat.FileHead> files,
         UnreadableFiles unreadableFiles,
@@ -55,6 +56,11 @@ record TextFileTable(
     @Override
     public ColumnStatistics getColumnStatistics(Column column) {
         return sampler.getSample(column).estimateStatistics(getRowCount());
+    }
+
+    @Override
+    public Optional<String> findOrderError(Column column) {
+        return Optional.ofNullable(orderErrors.get(column.name()));
     }
 
     @Override

@@ -124,15 +124,23 @@ final class TextFormat implements TableFormat {
         boolean complete = heads.stream().allMatch(FileHead::complete);
         Map<String, Type> types = new LinkedHashMap<>();
         Map<String, TextColumn> sampledColumns = new HashMap<>();
+        Map<String, String> orderErrors = new HashMap<>();
         inspection.columns().forEach((name, inference) -> {
             TextColumn column = inference.toColumn(name, complete);
             Type type = inference.getType(complete);
             types.put(name, type);
-            if (!column.equals(TextColumn.of(name, type, true))
-                    && declaration.inferColumns()
-                    && !declaration.columns().containsKey(name)) {
+            if (!declaration.inferColumns() || declaration.columns().containsKey(name)) {
+                return;
+            }
+            if (!column.equals(TextColumn.of(name, type, true))) {
                 sampledColumns.put(name, column);
             }
+            inference
+                    .findTextCause(complete)
+                    .ifPresent(cause -> orderErrors.put(
+                            name,
+                            "it is read as text because it has %s. Convert it in the query, or declare its type in %s, as varchar to compare the text"
+                                    .formatted(cause, TextOptions.DECLARATION_FILE_NAME)));
         });
         List<Column> columns = declaration.resolveColumns(types, Lists.transform(files, directory::getPartition));
         TableDirectory table = directory.withHiddenColumns(columns);
@@ -145,7 +153,14 @@ final class TextFormat implements TableFormat {
                     column -> openFile(table, new TextFile(storage, head.entry()), split, List.of(column)));
         });
         return new TextFileTable(
-                columns, declaration.inferColumns(), sampledColumns, table, heads, unreadableFiles, sampler);
+                columns,
+                declaration.inferColumns(),
+                sampledColumns,
+                orderErrors,
+                table,
+                heads,
+                unreadableFiles,
+                sampler);
     }
 
     private TableInspection inspectFiles(
@@ -204,6 +219,9 @@ final class TextFormat implements TableFormat {
                                 : new TypeInference());
             }
             boolean complete = !records.hasNext();
+            if (records instanceof CsvRecords csv) {
+                csv.checkInspectedRows();
+            }
             Map<String, TypeInference> columns = records instanceof CsvRecords csv ? csv.orderColumns(seen) : seen;
             List<String> pathColumns = partition.values().keySet().stream()
                     .filter(key -> !columns.containsKey(key))

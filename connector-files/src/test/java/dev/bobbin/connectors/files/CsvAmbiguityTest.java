@@ -126,6 +126,54 @@ class CsvAmbiguityTest extends TextTableFixture {
                 .isEqualTo(word + ",2019,2020~" + rows);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            alice,paris,active~bob,rome,active~carol,oslo,closed
+            alice,NULL,paris~bob,5,rome
+            """)
+    void firstRowWithAValueOfItsColumnNeedsADeclaration(String text) throws IOException {
+        assertRefused(text, 1, "expected a header", "set header");
+        assertThat(formatDeclaredRows("{\"header\": true}")).isEqualTo(text.substring(text.indexOf('~') + 1));
+    }
+
+    @Test
+    void firstRowsThatShareOneOfThreeValuesAreNoHeaders() throws IOException {
+        writeFile("a.csv", "alice,paris,active\nbob,rome,closed\n");
+        writeFile("b.csv", "dan,oslo,active\nerin,rome,closed\n");
+        assertThatThrownBy(this::readRows).hasMessageContaining("may be a data row");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Total,30~a,10~b,20 | 0 | 2
+            North,30~a,10~b,20~South,12~c,5~d,7~Grand Total,42 | 0 | 8
+            UK,30~North,30~a,10~b,20~Grand Total,30 | 0 | 6
+            a,10~b,20~North Subtotal,30 | 500 | 4
+            a,10~b,20~Gesamt,30 | 0 | 4
+            """)
+    void totalAboveOtherRowsNeedsADeclaration(String rows, int laterRowCount, int line) throws IOException {
+        String text = rows + "~x,1".repeat(laterRowCount);
+        assertRefused("shop,amount~" + text, line, "totals", "totalsRow");
+        assertThat(formatDeclaredRows("{\"totalsRow\": false}")).isEqualTo(text);
+    }
+
+    @Test
+    void firstRowWithALabelButNoSumIsData() throws IOException {
+        writeFile("a.csv", "supplier,amount\nTotal,31\nBP,10\nEni,20\n");
+        assertThat(formatRows()).isEqualTo("Total,31~BP,10~Eni,20");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            `id,amount , name~1,5,x` | true
+            1,5,x | false
+            """)
+    void declaredNameMayHaveSurroundingSpaces(String text, boolean hasHeader) throws IOException {
+        writeFile("a.csv", text.replace('~', '\n'));
+        assertThat(formatDeclaredRows("""
+                {"header": %s, "inferColumns": false, "columns": {"id": "int", "amount ": "int", " name": "varchar"}}""".formatted(hasHeader))).isEqualTo("1,5,x");
+    }
+
     private void assertRefused(String text, int line, String cause, String remedy) throws IOException {
         Path file = writeFile("a.csv", text.replace('~', '\n'));
         assertThatThrownBy(this::readRows)

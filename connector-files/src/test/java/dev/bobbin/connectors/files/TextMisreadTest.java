@@ -126,12 +126,12 @@ class TextMisreadTest extends TextTableFixture {
     void refusesAHeaderThatSharesNoNameWithTheOtherFiles() throws IOException {
         writeFile("p=1/a.csv", "name,amount\nAnn,5\n");
         Path file = writeFile("p=2/a.csv", "Bob,York\nCy,Leeds\n");
-        assertThatThrownBy(this::describeColumns).hasMessageContainingAll(file.toString(), "shares no name");
+        assertThatThrownBy(this::describeColumns).hasMessageContainingAll(file.toString(), "shares too few names");
 
         writeFile("p=1/b.csv", "name,note\nDi,x\n");
         writeFile("p=1/c.csv", "note\ny\n");
         assertThat(describeColumns()).isEqualTo("name varchar, amount bigint, note varchar, p bigint");
-        assertThatThrownBy(this::readRows).hasMessageContainingAll(file.toString(), "shares no name");
+        assertThatThrownBy(this::readRows).hasMessageContainingAll(file.toString(), "shares too few names");
         Table table = Scans.getTable(Scans.createFilesCatalog(root), "s", "t");
         Expression filter = TestPredicates.compare(Operators.EQUAL, 3, SimpleType.BIGINT, Value.of(1));
         assertThat(table.listSplits(table.getColumns(), filter)).hasSize(3);

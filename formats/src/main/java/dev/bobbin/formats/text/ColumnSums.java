@@ -1,5 +1,7 @@
 package dev.bobbin.formats.text;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.util.List;
@@ -56,6 +58,18 @@ final class ColumnSums {
     /** Returns whether {@code row} has a sum that is no zero, repeated value or row number. */
     boolean hasSumOfSeveralValues(List<String> row) {
         return listSumIndexes(row).anyMatch(index -> sums[index] != 0 && isSumOfSeveralValues(row, index));
+    }
+
+    /** Returns whether {@code row} has the sum of a column divided by {@code divisor}, within the rounding of all its values. */
+    boolean hasFractionOfSum(List<String> row, int divisor) {
+        return listNumberIndexes(row).anyMatch(index -> {
+            double roundingError = (nonzeroCounts[index] + divisor) * getLastDigitValue(row.get(index)) / 2;
+            double error = Math.abs(requireNonNull(parseNumber(row.get(index))) * divisor - sums[index]);
+            return sums[index] != 0
+                    && error
+                            <= Math.min(roundingError, Math.abs(sums[index]) * MAX_RELATIVE_ERROR)
+                                    + absoluteSums[index] * 1e-9;
+        });
     }
 
     boolean hasNonzeroSum(List<String> row) {

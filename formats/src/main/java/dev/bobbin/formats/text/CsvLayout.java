@@ -42,8 +42,7 @@ record CsvLayout(
     private static final Pattern YEAR = Pattern.compile("(19|20)\\d\\d");
     private static final Pattern COMMENT = Pattern.compile("^#.|:$|\\d{4}-\\d\\d-\\d\\d");
     private static final Pattern PLAIN_NAME = Pattern.compile("\\p{L}[\\p{L}_ ]+");
-    private static final Pattern MISSING_VALUE =
-            Pattern.compile("#?n/?a|nan|null|nil|none|unknown|missing|\\\\N|[-?.]", Pattern.CASE_INSENSITIVE);
+    private static final Pattern NULL_WORD = Pattern.compile("NULL|NaN|#?N/A|\\\\N");
     static final int PREVIEW_ROW_COUNT = 100;
     static final int PREVIEW_BYTES = 64 * 1024;
 
@@ -202,7 +201,7 @@ record CsvLayout(
                 && rows.size() > 2
                 && IntStream.range(0, header.size())
                         .anyMatch(index -> isNameOverValues(1, index)
-                                && !MISSING_VALUE
+                                && !LocalNotations.MISSING_VALUE
                                         .matcher(rows.get(1).get(index))
                                         .matches())) {
             return true;
@@ -215,12 +214,14 @@ record CsvLayout(
                 if (!hasWordOverValues || index == 0 || getValues(index).allMatch(YEAR.asMatchPredicate())) {
                     return true;
                 }
-            } else if (isTemporal(name)
+            } else if (TextValues.isTemporal(name)
                     ? rows.size() == 1
                             || secondBlockIndex > 0
                             || isNameOverValues(1, index)
-                            || getValues(index).anyMatch(CsvLayout::isTemporal)
-                    : !isText(name) || (!hasEvidentName && matchesValuePattern(name, index))) {
+                            || getValues(index).anyMatch(TextValues::isTemporal)
+                    : !isText(name)
+                            || (!hasEvidentName
+                                    && (matchesValuePattern(name, index) || isValueOfColumn(name, index)))) {
                 return true;
             }
         }
@@ -245,8 +246,24 @@ record CsvLayout(
         return IntStream.range(0, getColumnCount()).filter(index -> {
             String name = rows.getFirst().get(index);
             return PLAIN_NAME.matcher(name).matches()
-                    && !MISSING_VALUE.matcher(name).matches();
+                    && !LocalNotations.MISSING_VALUE.matcher(name).matches();
         });
+    }
+
+    /** Returns whether {@code name} recurs in its column, other than in a repeated header, or is a NULL above values that are not text. */
+    private boolean isValueOfColumn(String name, int index) {
+        return (NULL_WORD.matcher(name).matches() && isNameOverValues(0, index))
+                || (!name.isEmpty()
+                        && rows.stream()
+                                .filter(cells -> index < cells.size() && !isRepeatedHeader(cells))
+                                .anyMatch(cells -> cells.get(index).equals(name)));
+    }
+
+    /** {@link CsvRowValidator} names that cause. */
+    private boolean isRepeatedHeader(List<String> cells) {
+        return String.join(delimiter, cells)
+                .replace("\uFEFF", "")
+                .equalsIgnoreCase(String.join(delimiter, rows.getFirst()));
     }
 
     /** Returns whether most values of a column have the format of its {@code name}, such as that of a local date or an ID. */
@@ -292,9 +309,5 @@ record CsvLayout(
 
     private static boolean isText(String cell) {
         return TextValues.classifyText(cell) == TypeInference.Kind.TEXT;
-    }
-
-    private static boolean isTemporal(String cell) {
-        return TextValues.parse(TextValues.INFERRED_TIMESTAMP, cell).isPresent();
     }
 }

@@ -74,6 +74,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     private boolean hasRowNumbers;
     private boolean hasDecimalComma;
 
+    /** The offset of the last inspected row that has the label of a total, or -1. */
+    private long labeledRowOffset = -1;
+
     public CsvRecords(TextFile file, TextOptions options, RowRange range) {
         endOffset = range.end();
         this.file = file;
@@ -182,6 +185,13 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         return Maps.toMap(columnIndexes.keySet(), name -> inferences.getOrDefault(name, new TypeInference()));
     }
 
+    /** Fails if the inspected rows have a total. Only a label among a file's last rows starts the search during a scan. */
+    public void checkInspectedRows() {
+        if (!Boolean.FALSE.equals(options.totalsRow()) && labeledRowOffset >= 0) {
+            new CsvTotals(file, options, header.size()).checkFirstTotals(delimiter, dataOffset, labeledRowOffset);
+        }
+    }
+
     /** Returns whether the first column has no name, and so far is empty or counts the rows from 0 or 1. */
     public boolean hasRowNumbers() {
         return hasRowNumbers;
@@ -192,6 +202,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         while (true) {
             if (searchesTotals && bufferLastRows()) {
                 searchesTotals = false;
+                if (!firstRows.isEmpty()) {
+                    new CsvTotals(file, options, header.size()).checkTotalAboveRows(firstRows.getFirst(), delimiter);
+                }
                 new CsvTotals(file, options, header.size())
                         .findTotalsRow(List.copyOf(bufferedRows), delimiter, dataOffset)
                         .ifPresent(offset -> bufferedRows.removeIf(cells -> cells.offset() == offset));
@@ -289,7 +302,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
     @Override
     public BiPredicate<TextRecord, VectorBuilder> createCanonicalAppender(TextColumn column) {
-        int index = columnIndexes.getOrDefault(column.name(), -1);
+        int index = columnIndexes.getOrDefault(column.name().strip(), -1);
         if (index < 0) {
             return (_, _) -> false;
         }
@@ -367,11 +380,12 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         public void describeFields(Function<String, TypeInference> inferences) {
             columnIndexes.forEach((name, index) -> {
                 String text = cells.getText(index).strip();
+                labeledRowOffset = CsvTotals.hasLabelWord(text) ? cells.offset() : labeledRowOffset;
                 hasDecimalComma = hasDecimalComma || DigitGrouping.mayHaveDecimalComma(text);
                 if (mayBeCode(text)) {
-                    inferences.apply(name).addKind(TypeInference.Kind.TEXT);
+                    inferences.apply(name).addCode();
                 } else if (!text.isEmpty() && !nullValues.contains(text)) {
-                    inferences.apply(name).addText(text, true);
+                    inferences.apply(name).addCell(text, rowCount == 1);
                 }
             });
         }
@@ -394,7 +408,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
         @Override
         public Optional<Value> findValue(TextColumn column) {
-            Integer index = columnIndexes.get(column.name());
+            Integer index = columnIndexes.get(column.name().strip());
             return index == null ? Optional.empty() : Optional.of(parseCell(column, index));
         }
 

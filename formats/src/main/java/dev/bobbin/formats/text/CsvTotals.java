@@ -1,6 +1,6 @@
 package dev.bobbin.formats.text;
 
-import com.google.common.base.CharMatcher;
+import com.google.common.base.Ascii;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.formats.text.CsvTokenizer.Cells;
@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,14 +18,18 @@ import org.jspecify.annotations.Nullable;
 /** Finds the rows of a CSV file that have both a label such as {@code Total} and the sum of a column. Every other row is data. */
 final class CsvTotals {
     /** pandas labels the margins of a pivot table {@code All}. */
-    private static final Pattern TOTAL_LABEL = Pattern.compile("All|(?i:((grand )?totals?|sum):?)");
+    private static final Pattern TOTAL_LABEL = Pattern.compile(
+            "All|(?iu:((grand ?)?totals?|sum|summe|gesamt(summe|ergebnis)?|totaal|totale|total général):?)");
+
+    private static final Pattern GRAND_TOTAL_LABEL = Pattern.compile("(?i)grand ?total:?");
+
+    /** The most levels of groups in a pivot table that are recognized. */
+    private static final int MAX_GROUP_LEVEL_COUNT = 4;
 
     private static final Pattern SUBTOTAL_WORD = Pattern.compile("\\bsub[- ]?totals?\\b", Pattern.CASE_INSENSITIVE);
 
     /** Finds the word in {@code North Total} and {@code Total for May}. */
     private static final Pattern TOTAL_WORD = Pattern.compile("\\b(totals?|sum)\\b", Pattern.CASE_INSENSITIVE);
-
-    private static final CharMatcher LETTERS = CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('A', 'Z'));
 
     private static final String AMBIGUOUS_ROW =
             "this row may be data, or hold the totals or subtotals of those above it";
@@ -92,46 +97,95 @@ final class CsvTotals {
                     lastRow,
                     "the last row may be data, since it has the sum of the others but no cell 'Total', or the reverse");
         }
-        if (isCandidate(values, true) && hasSum(values)) {
+        if ((isCandidate(values, true) && hasSum(values)) || isGrandTotalOfGroups(values)) {
             throw createError(lastRow, AMBIGUOUS_ROW);
         }
         return OptionalLong.empty();
     }
 
-    /** Returns false, possibly early, if none of {@code lastRows} can hold totals. */
-    private boolean addRowsAboveLast(List<Cells> lastRows, char delimiter, long dataOffset) {
+    /** A compact pivot table has each group's sum above its rows, with no label, so each level adds the grand total once more. */
+    private boolean isGrandTotalOfGroups(List<String> values) {
+        return values.stream().anyMatch(GRAND_TOTAL_LABEL.asMatchPredicate())
+                && IntStream.rangeClosed(2, MAX_GROUP_LEVEL_COUNT + 1)
+                        .anyMatch(divisor ->
+                                sumsByNotation.stream().anyMatch(sums -> sums.hasFractionOfSum(values, divisor)));
+    }
+
+    /** Fails if the first row with a label, up to {@code lastOffset}, has the sum of several rows above it. */
+    void checkFirstTotals(char delimiter, long dataOffset, long lastOffset) {
+        readRows(delimiter, dataOffset, lastOffset + 1, row -> {
+            List<String> values = listValues(row);
+            String label = findLabel(values);
+            if (label != null && dataLabels.add(label) && hasLikelySum(values)) {
+                throw createError(row, AMBIGUOUS_ROW);
+            }
+            sumsByNotation.forEach(sums -> sums.addRow(values));
+            return true;
+        });
+    }
+
+    /** Fails if {@code firstRow} has a label and the sum of several rows below it, up to the next such label. */
+    void checkTotalAboveRows(Cells firstRow, char delimiter) {
+        List<String> totals = listValues(firstRow);
+        if (!hasTotalLabel(totals)) {
+            return;
+        }
+        readRows(delimiter, firstRow.offset() + 1, Long.MAX_VALUE, row -> {
+            List<String> values = listValues(row);
+            if (hasTotalLabel(values)) {
+                return false;
+            }
+            sumsByNotation.forEach(sums -> sums.addRow(values));
+            return true;
+        });
+        if (hasLikelySum(totals)) {
+            throw createError(firstRow, "this row may be data, or hold the totals of those below it");
+        }
+    }
+
+    /** Reads the file again, and passes on the rows that start in the range until {@code consumer} returns false. Returns whether it never did. */
+    private boolean readRows(char delimiter, long startOffset, long endOffset, Predicate<Cells> consumer) {
         try (TextFile reopenedFile = file.reopen()) {
             CsvTokenizer tokenizer = new CsvTokenizer(reopenedFile, delimiter);
-            long endOffset = lastRows.getLast().offset();
             for (Cells row = tokenizer.readRow(); row != null && row.offset() < endOffset; row = tokenizer.readRow()) {
                 ThreadControl.yieldIfNeeded();
-                if (row.offset() < dataOffset) {
-                    continue;
+                if (row.offset() >= startOffset && !consumer.test(row)) {
+                    return false;
                 }
-                List<String> values = listValues(row);
-                String label = findLabel(values);
-                if (label != null
-                        && isCandidate(
-                                values, row.offset() >= lastRows.getFirst().offset())) {
-                    if (hasSum(values)) {
-                        if (!mayMatchByChance(row, values, lastRows)) {
-                            throw createError(row, AMBIGUOUS_ROW);
-                        }
-                        groupSums = createSums();
-                        sumsByNotation.forEach(sums -> sums.addRow(values));
-                        continue;
-                    }
-                    groupSums = List.of();
-                    if (dataLabels.add(label)
-                            && options.totalsRow() == null
-                            && lastRows.stream().noneMatch(other -> isCandidate(listValues(other), true))) {
-                        return false;
-                    }
-                }
-                listSums().forEach(sums -> sums.addRow(values));
             }
         }
         return true;
+    }
+
+    private boolean hasLikelySum(List<String> values) {
+        return listSums().anyMatch(sums -> sums.hasSumOfSeveralValues(values) && sums.hasSum(values, true));
+    }
+
+    /** Returns false, possibly early, if none of {@code lastRows} can hold totals. */
+    private boolean addRowsAboveLast(List<Cells> lastRows, char delimiter, long dataOffset) {
+        return readRows(delimiter, dataOffset, lastRows.getLast().offset(), row -> {
+            List<String> values = listValues(row);
+            String label = findLabel(values);
+            if (label != null
+                    && isCandidate(values, row.offset() >= lastRows.getFirst().offset())) {
+                if (hasSum(values)) {
+                    if (!mayMatchByChance(row, values, lastRows)) {
+                        throw createError(row, AMBIGUOUS_ROW);
+                    }
+                    groupSums = createSums();
+                    sumsByNotation.forEach(sums -> sums.addRow(values));
+                    return true;
+                }
+                groupSums = List.of();
+                if (dataLabels.add(label)
+                        && options.totalsRow() == null
+                        && lastRows.stream().noneMatch(other -> isCandidate(listValues(other), true))) {
+                    return false;
+                }
+            }
+            listSums().forEach(sums -> sums.addRow(values));
+            return true;
+        });
     }
 
     /** Above further data, a zero is no evidence of a total. Nor is the first repeated value or row number, unless it is labeled a subtotal. */
@@ -187,11 +241,20 @@ final class CsvTotals {
         return values.stream().anyMatch(TOTAL_LABEL.asMatchPredicate());
     }
 
+    /** Is true for every cell with a label, and faster than {@link #findLabel}. */
+    static boolean hasLabelWord(String text) {
+        String lowerCase = Ascii.toLowerCase(text);
+        return lowerCase.contains("tota")
+                || lowerCase.contains("sum")
+                || lowerCase.startsWith("gesamt")
+                || text.equals("All");
+    }
+
     /** Returns the row's label without the name of a group, so that a file has only a few distinct ones. */
     private static @Nullable String findLabel(List<String> values) {
         String label = null;
         for (String value : values) {
-            if (LETTERS.matchesNoneOf(value)) {
+            if (!hasLabelWord(value)) {
                 continue;
             }
             if (SUBTOTAL_WORD.matcher(value).find()) {

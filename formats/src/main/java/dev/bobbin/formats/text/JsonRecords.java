@@ -294,13 +294,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
                     members.forEach((key, member) -> describeValue(member, inference.getField(key)));
                 }
                 case JsonValue.Scalar(JsonToken token, String text)
-                when token == JsonToken.VALUE_STRING -> {
-                    TypeInference.Kind kind = TextValues.classifyText(text);
-                    inference.addKind(
-                            kind == TypeInference.Kind.DATE || kind == TypeInference.Kind.TIMESTAMP
-                                    ? kind
-                                    : TypeInference.Kind.TEXT);
-                }
+                when token == JsonToken.VALUE_STRING -> inference.addString(text);
                 case JsonValue.Scalar(JsonToken token, String text) -> {
                     if (token != JsonToken.VALUE_NULL) {
                         inference.addText(text, false);

@@ -93,6 +93,10 @@ final class NumberInference {
                 : VarcharType.VARCHAR;
     }
 
+    Type getTypeBesideNonFinite(boolean complete) {
+        return fitsDouble && !getType(complete).equals(VarcharType.VARCHAR) ? SimpleType.DOUBLE : VarcharType.VARCHAR;
+    }
+
     /** See {@link TextColumn#paddedScale}. */
     int getPaddedScale(boolean complete) {
         return complete || fractions.isEmpty() ? TextColumn.ANY_SCALE : paddedScale;

@@ -24,6 +24,8 @@ record NumberText(String text, Notation notation, int integerDigitCount, int sca
     private static final Pattern EXPONENT = Pattern.compile("[eE][+-]?\\d{1,3}");
     private static final ImmutableSet<String> NON_FINITE = ImmutableSet.of("NaN", "Infinity", "+Infinity", "-Infinity");
 
+    private static final Pattern NON_FINITE_WORD = Pattern.compile("(?i)[+-]?(inf|infinity|nan)");
+
     enum Notation {
         INTEGER,
         FRACTION,
@@ -46,6 +48,12 @@ record NumberText(String text, Notation notation, int integerDigitCount, int sca
         return EXPONENT.matcher(text).region(end, text.length()).matches()
                 ? new NumberText(text, Notation.SCIENTIFIC, point - start, scale)
                 : null;
+    }
+
+    /** Returns whether {@code text} is an infinity or NaN in any writer's spelling, such as {@code inf} from pandas. */
+    static boolean isNonFiniteWord(String text) {
+        return text.length() <= "-infinity".length()
+                && NON_FINITE_WORD.matcher(text).matches();
     }
 
     /** Returns whether a number would lose a part of the text: a leading zero, an integer's plus sign, or digits beyond a bigint. */

@@ -2,7 +2,6 @@ package dev.bobbin.formats.text;
 
 import dev.bobbin.formats.text.CsvTokenizer.Cells;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -11,8 +10,6 @@ enum QuotedEmptyCell {
     NULL,
     EMPTY_STRING,
     AMBIGUOUS;
-
-    private static final Pattern NON_FINITE_NUMBER = Pattern.compile("(?i)-?(inf|infinity|nan)");
 
     /**
      * Quotes mark the empty string only if the writer would not also quote a NULL. pandas does that in a file of one column, and
@@ -35,8 +32,8 @@ enum QuotedEmptyCell {
                 .anyMatch(text -> text.isEmpty() || options.nullValues().contains(text));
         boolean hasUnquotedText = firstRows.stream()
                 .flatMap(row -> listUnquotedCells(row, columnCount))
-                .anyMatch(text -> TextValues.classifyText(text) == TypeInference.Kind.TEXT
-                        && !NON_FINITE_NUMBER.matcher(text).matches());
+                .anyMatch(text ->
+                        TextValues.classifyText(text) == TypeInference.Kind.TEXT && !NumberText.isNonFiniteWord(text));
         return hasUnquotedNull || (columnCount > 1 && hasUnquotedText) ? EMPTY_STRING : AMBIGUOUS;
     }
 

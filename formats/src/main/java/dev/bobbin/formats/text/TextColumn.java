@@ -36,7 +36,7 @@ public record TextColumn(String name, Type type, boolean inferred, int paddedSca
         if (inferred && valueType instanceof TimestampType && text.indexOf(':') < 0) {
             return Optional.empty();
         }
-        if (inferred && Types.isNumeric(valueType)) {
+        if (inferred && Types.isNumeric(valueType) && !NumberText.isNonFiniteWord(text)) {
             NumberText number = NumberText.parse(text);
             if (number == null
                     || number.isCode()

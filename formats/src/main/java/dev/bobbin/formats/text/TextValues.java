@@ -18,6 +18,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,11 @@ public final class TextValues {
         if (parse(SimpleType.DATE, text).isPresent()) {
             return TypeInference.Kind.DATE;
         }
-        return parse(INFERRED_TIMESTAMP, text).isPresent() ? TypeInference.Kind.TIMESTAMP : TypeInference.Kind.TEXT;
+        return isTemporal(text) ? TypeInference.Kind.TIMESTAMP : TypeInference.Kind.TEXT;
+    }
+
+    static boolean isTemporal(String text) {
+        return parse(INFERRED_TIMESTAMP, text).isPresent();
     }
 
     private static @Nullable Value parseOrThrow(Type type, String text) {
@@ -92,12 +97,19 @@ public final class TextValues {
     private static @Nullable Value parseFloatingPoint(Type type, String text) {
         NumberText number = NumberText.parse(text);
         if (number == null) {
-            return null;
+            return NumberText.isNonFiniteWord(text) ? Value.of(parseNonFiniteWord(text)) : null;
         }
         double value = type == SimpleType.REAL
                 ? Float.parseFloat(text)
                 : NumberInput.parseDouble(text, /* useFastParser= */ true);
         return Double.isFinite(value) || number.notation() == NumberText.Notation.NON_FINITE ? Value.of(value) : null;
+    }
+
+    private static double parseNonFiniteWord(String text) {
+        if (text.toLowerCase(Locale.ROOT).endsWith("nan")) {
+            return Double.NaN;
+        }
+        return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
     }
 
     /** Accepts {@code 3.0}, as pandas writes an integer column that has a null. */

@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,12 +38,17 @@ public final class TypeInference {
 
     private final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
     private final NumberInference numbers = new NumberInference();
+    private final LocalNotations notations = new LocalNotations();
     private final Map<String, TypeInference> fields = new LinkedHashMap<>();
 
     /** The elements of arrays, or the values of maps. */
     private @Nullable TypeInference elements;
 
     private boolean map;
+
+    /** Whether a value is {@code inf} or {@code nan}, which is a number only beside other numbers. */
+    private boolean hasNonFiniteWord;
+
     private long objectCount;
     private long entryCount;
 
@@ -62,6 +68,43 @@ public final class TypeInference {
             kinds.add(number.isCode() ? Kind.TEXT : Kind.NUMBER);
             numbers.addNumber(number, mayBeCode);
         }
+    }
+
+    /** Adds a cell of a CSV file. */
+    void addCell(String text, boolean isInFirstRow) {
+        if (NumberText.isNonFiniteWord(text) && NumberText.parse(text) == null) {
+            hasNonFiniteWord = true;
+            return;
+        }
+        addText(text, true);
+        notations.addValue(text, isInFirstRow);
+    }
+
+    /** Adds a string of a JSON file, whose syntax says that it is no number. */
+    void addString(String text) {
+        Kind kind = TextValues.classifyText(text);
+        kinds.add(kind == Kind.DATE || kind == Kind.TIMESTAMP ? kind : Kind.TEXT);
+        if (kind == Kind.NUMBER) {
+            notations.addOrdinaryText();
+        } else {
+            notations.addValue(text, false);
+        }
+    }
+
+    /** Registers a code that looks like a number. */
+    void addCode() {
+        kinds.add(Kind.TEXT);
+        notations.addOrdinaryText();
+    }
+
+    /** Returns why the column is {@code varchar} although its values are numbers or dates. */
+    public Optional<String> findTextCause(boolean complete) {
+        if (!getType(complete).equals(VarcharType.VARCHAR)) {
+            return Optional.empty();
+        }
+        return kinds.equals(EnumSet.of(Kind.NUMBER))
+                ? Optional.of("numbers that may be codes, such as 10.50 beside 3.5, or that have too many digits")
+                : notations.describeCauses();
     }
 
     /** See {@link NumberInference#addDecimalComma}. */
@@ -101,6 +144,8 @@ public final class TypeInference {
     public void addAll(TypeInference other) {
         kinds.addAll(other.kinds);
         numbers.addAll(other.numbers);
+        notations.addAll(other.notations);
+        hasNonFiniteWord |= other.hasNonFiniteWord;
         objectCount += other.objectCount;
         entryCount += other.entryCount;
         if (other.map) {
@@ -132,6 +177,11 @@ public final class TypeInference {
 
     /** @param emptyType the type of a column or field without values */
     private Type getType(boolean complete, Type emptyType) {
+        if (hasNonFiniteWord) {
+            return kinds.equals(EnumSet.of(Kind.NUMBER))
+                    ? numbers.getTypeBesideNonFinite(complete)
+                    : VarcharType.VARCHAR;
+        }
         if (kinds.isEmpty()) {
             return emptyType;
         }

@@ -18,6 +18,7 @@ import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalPlanChecker;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.TextOrderChecker;
 import dev.bobbin.planner.physical.PhysicalTranslator;
 import dev.bobbin.planner.physical.PlanChecker;
 import dev.bobbin.planner.rewrite.ColumnPruner;
@@ -59,10 +60,11 @@ public final class Optimizer {
     public OptimizedPlan optimize(AnalyzedNode query, Subqueries subqueries) {
         LogicalRelation relation = new NodeConverter(allocator, simplifier, subqueries).convertQuery(query);
         LogicalPlanChecker.check(relation, "Conversion");
+        LogicalRelation pruned = ColumnPruner.prune(relation);
+        TextOrderChecker.check(pruned.node());
         Estimator estimator = new Estimator(evaluator);
 
-        LogicalNode node = SharedRelationOptimizer.optimize(
-                        ColumnPruner.prune(relation), each -> applyPasses(each, estimator))
+        LogicalNode node = SharedRelationOptimizer.optimize(pruned, each -> applyPasses(each, estimator))
                 .node();
         PhysicalTranslator translator = new PhysicalTranslator(node, allocator, estimator);
         PlanNode root = translator.translateRoot(relation.withNode(node));

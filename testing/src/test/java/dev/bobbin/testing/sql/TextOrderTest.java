@@ -1,0 +1,125 @@
+package dev.bobbin.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.bobbin.cli.embedded.LocalQueryRunner;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.spi.registry.CatalogLoader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Numbers and dates that are read as text are never ordered as text, unless a declaration says so. {@code ~} separates values. */
+class TextOrderTest {
+    @TempDir
+    Path root;
+
+    private void writeFile(String name, String text) throws IOException {
+        Files.writeString(Files.createDirectories(root.resolve("s/t")).resolve(name), text);
+    }
+
+    private void writeValues(String values) throws IOException {
+        writeFile("a.csv", "id;value\n1;" + values.replace("~", "\n1;") + "\n");
+    }
+
+    private List<List<Value>> executeQuery(String sql) {
+        Configuration configuration =
+                Configuration.of(Map.of("catalog.f.type", "files", "catalog.f.location", root.toString()));
+        try (LocalQueryRunner runner = new LocalQueryRunner(CatalogLoader.load(configuration))) {
+            return runner.execute(sql, Session.of("test", "f", "s", 0)).rows();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            7,25~19,99~1250,5 | decimal commas
+            7.25~1,250.5 | separators
+            7 €~1.250,50 € | units
+            $7~(19.99)~5% | units
+            31.12.2023~19.04.2024 | dates
+            12/31/23 9:05 PM~4/19/24 10:00 AM | dates
+            31-Dec-23~Apr 19, 2024 | dates
+            EUR~7.25~19.99 | first row
+            9~n/a~10~#DIV/0! | markers
+            10.50~10.5~9.25 | codes
+            """)
+    void refusesTheOrderUntilTextIsDeclared(String values, String cause) throws IOException {
+        writeValues(values);
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t"))
+                .hasMessageContainingAll("column value of f.s.t", cause, "_schema.json");
+        assertThat(executeQuery("SELECT DISTINCT value FROM t WHERE value <> '' AND value LIKE '_%'"))
+                .hasSize(values.split("~", -1).length);
+        writeFile("_schema.json", "{\"columns\": {\"value\": \"varchar\"}}");
+        assertThat(executeQuery("SELECT max(value) FROM t")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Leeds~7~York",
+                "A1~7~9",
+                "7~Leeds~9",
+                "01234~99999~n/a",
+                "10.0.0.1~10.0.0.2",
+                "1.2.3~1.2.10",
+                "20-00-00~12-11-10",
+                "none~unknown",
+                "INF~INF",
+                "2024/04/19~2024/11/25"
+            })
+    void ordersOrdinaryText(String values) throws IOException {
+        writeValues(values);
+        assertThat(executeQuery("SELECT typeof(max(value)) FROM t")).isEqualTo(executeQuery("VALUES 'varchar'"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id FROM t ORDER BY value",
+                "SELECT id FROM t WHERE value BETWEEN '1' AND '9'",
+                "SELECT min_by(id, trim(value)) FROM t",
+                "SELECT array_agg(id ORDER BY value) FROM t",
+                "SELECT rank() OVER (ORDER BY coalesce(value, '0')) FROM t",
+                "SELECT greatest(value, '5') FROM t",
+                "SELECT value FROM t GROUP BY ROLLUP (value) ORDER BY 1",
+                "SELECT value FROM t UNION SELECT 'x' ORDER BY 1",
+                "WITH c AS (SELECT value v, random() r FROM t) SELECT a.r FROM c a JOIN c b ON a.v < b.v"
+            })
+    void refusesEachUseOfTheOrder(String sql) throws IOException {
+        writeValues("7,25~1250,5");
+        assertThatThrownBy(() -> executeQuery(sql)).hasMessageContaining("Cannot order or compare column value");
+    }
+
+    @Test
+    void ordersAConvertedValue() throws IOException {
+        writeValues("7,25~1250,5");
+        assertThat(executeQuery(
+                        "SELECT max_by(value, CAST(replace(value, ',', '.') AS double)) FROM t WHERE value LIKE '1%'"))
+                .isEqualTo(executeQuery("VALUES '1250,5'"));
+    }
+
+    @Test
+    void refusesTheOrderOfLocalDatesInJson() throws IOException {
+        writeFile("a.jsonl", "{\"day\": \"12/31/2023\"}\n{\"day\": \"4/19/2024\"}\n");
+        assertThatThrownBy(() -> executeQuery("SELECT max(day) FROM t")).hasMessageContaining("ISO format");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{\"columns\": {\"value\": \"double\"}}"})
+    void readsTheInfinityOfPandas(String declaration) throws IOException {
+        writeValues("inf~9.5~-Inf~100~nan");
+        writeFile("_schema.json", declaration);
+        assertThat(executeQuery("SELECT value FROM t ORDER BY 1"))
+                .isEqualTo(executeQuery("VALUES -infinity(), 9.5e0, 100e0, infinity(), nan()"));
+    }
+}
