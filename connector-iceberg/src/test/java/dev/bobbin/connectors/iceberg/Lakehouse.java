@@ -49,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -119,7 +120,7 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
 
     /** Returns the warnings, or throws the rejection. */
     public List<String> purgeGarbage(String table) {
-        return switch (commit(Write.of(catalog.beginPurgeGarbage(createKey(), "s", table)), LEADER)) {
+        return switch (commit(preparePurge(table), LEADER)) {
             case CommitResult.Committed committed -> committed.warnings();
             case CommitResult.Rejected(BobbinException cause) -> throw cause;
         };
@@ -198,6 +199,25 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
         return Write.of(catalog.beginDropTable(createKey(), "s", table));
     }
 
+    public Write prepareUndrop(String table) {
+        return Write.of(catalog.beginUndropTable(createKey(), "s", table));
+    }
+
+    public Write preparePurge(String table) {
+        return Write.of(catalog.beginPurgeGarbage(createKey(), "s", table, _ -> true));
+    }
+
+    /** The catalog must allow the extra property. */
+    public Write prepareGcEnabled(String table, boolean isEnabled) {
+        Value properties =
+                new Value.MapValue(List.of(Value.of("gc.enabled")), List.of(Value.of(String.valueOf(isEnabled))));
+        return Write.of(catalog.beginAlterTable(
+                createKey(),
+                "s",
+                table,
+                new TableAlteration.SetProperties(new TreeMap<>(Map.of("extra_properties", properties)))));
+    }
+
     public Write prepareRename(String table, String newName) {
         return Write.of(catalog.beginRenameTable(createKey(), "s", table, "s", newName));
     }
@@ -230,6 +250,9 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
     public long execute(Write write) {
         CommitResult result = commit(write, LEADER);
         boolean committed = result instanceof CommitResult.Committed;
+        if (!committed) {
+            catalog.discardChange(write.handle());
+        }
         catalog.cleanUp(write.handle(), committed ? write.files() : List.of(), committed);
         catalog.cleanUp(write.handle(), committed ? write.files() : List.of(), committed);
         collectGarbage();

@@ -52,6 +52,7 @@ final class GarbageCollection implements AutoCloseable {
     /** Returns the garbage that remains; none on a standby. */
     private List<GarbageCollector.PendingGarbage> collectGarbage(GarbageCollector collector) {
         if (!service.getClusterStatus().join().leader()) {
+            collector.observeClock();
             return List.of();
         }
         collector.collectGarbage();

@@ -11,6 +11,7 @@ import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.WritableCatalog;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -60,10 +61,19 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> cleanUp(Change change, boolean committed) {
+    public CompletableFuture<Void> cleanUp(Change change, boolean committed, boolean isOutcomeKnown) {
         ChangeHandle handle = change.plan().handle();
         return CompletableFuture.runAsync(
-                () -> catalogs.getWritableCatalog(handle.catalog()).cleanUp(handle, change.files(), committed),
+                () -> {
+                    WritableCatalog catalog = catalogs.getWritableCatalog(handle.catalog());
+                    try {
+                        if (!committed && isOutcomeKnown) {
+                            catalog.discardChange(handle);
+                        }
+                    } finally {
+                        catalog.cleanUp(handle, change.files(), committed);
+                    }
+                },
                 executor);
     }
 

@@ -18,6 +18,10 @@ public interface CatalogChanges {
     CompletableFuture<LogRecord> commit(
             QueryId queryId, Change change, boolean wasPermitted, Supplier<CompletableFuture<Void>> permitRequest);
 
-    /** Deletes the files of an ended change other than {@link Change#files()}. */
-    CompletableFuture<Void> cleanUp(Change change, boolean committed);
+    /**
+     * Deletes the files of an ended change other than {@link Change#files()}.
+     *
+     * @param isOutcomeKnown false if a change that is not {@code committed} may have taken effect, or may still
+     */
+    CompletableFuture<Void> cleanUp(Change change, boolean committed, boolean isOutcomeKnown);
 }

@@ -67,7 +67,7 @@ record SimulatedChanges(SimulatedCoordinator process) implements CatalogChanges 
     }
 
     @Override
-    public CompletableFuture<Void> cleanUp(Change change, boolean committed) {
+    public CompletableFuture<Void> cleanUp(Change change, boolean committed, boolean isOutcomeKnown) {
         CompletableFuture<Void> result = new CompletableFuture<>();
         process.schedule(drawDelay(), () -> {
             if (getCatalog().isAvailable()) {

@@ -375,7 +375,7 @@ public final class Metadata {
     }
 
     /** A table or a view with the name of a metadata table would hide it, so that needs access to the base table too. */
-    boolean canChange(TableName name) {
+    public boolean canChange(TableName name) {
         return hasAccess(reader, Access.WRITE, name.catalog(), name.schema(), name.table())
                 && hasAccess(reader, Access.WRITE, name.catalog(), name.schema(), getBaseTable(name));
     }

@@ -20,6 +20,11 @@ record ProcedureAccess(TableResolver resolver, Node call) implements CallerAcces
     }
 
     @Override
+    public boolean canWrite(String catalog, String schema, String table) {
+        return resolver.metadata().canChange(new TableName(catalog, schema, table));
+    }
+
+    @Override
     public void checkCanNameLocations() {
         resolver.metadata().checkCanNameLocations();
     }

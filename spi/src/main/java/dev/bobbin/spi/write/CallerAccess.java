@@ -11,6 +11,9 @@ public interface CallerAccess {
     /** Returns the definition of a table that the user may read. */
     TableDefinition getDefinition(String catalog, String schema, String table);
 
+    /** Returns whether the user may create, change and drop a table of that name. */
+    boolean canWrite(String catalog, String schema, String table);
+
     /** A location can be that of any table's files, so only a user who may write every table of every catalog may name one. */
     void checkCanNameLocations();
 }

@@ -30,6 +30,9 @@ public interface GarbageCollector {
     /** Deletes the garbage whose retention has ended, if this cluster has claimed its storage and nothing refers to it. */
     void collectGarbage();
 
+    /** Replaces {@link #collectGarbage} on a standby, so that the collector knows the clock's jumps when it takes over. */
+    void observeClock();
+
     /** Returns the time between two calls of {@link #collectGarbage}. */
     Duration getInterval();
 }

@@ -160,6 +160,9 @@ public interface WritableCatalog extends Catalog {
      */
     void cleanUp(ChangeHandle change, List<byte[]> keptFiles, boolean committed);
 
+    /** Precedes {@link #cleanUp} if the logged outcome is that the change is never committed, and not that it is unknown. It is idempotent. */
+    default void discardChange(ChangeHandle change) {}
+
     /** Returns empty if no change leaves garbage. */
     default Optional<GarbageCollector> findGarbageCollector() {
         return Optional.empty();

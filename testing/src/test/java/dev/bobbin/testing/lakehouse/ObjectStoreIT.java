@@ -186,8 +186,9 @@ class ObjectStoreIT {
                     statement.execute(sql);
                 }
                 assertThat(storage.listFiles("s3://lake/warehouse/s")).hasSizeLessThan(fileCount);
-                assertThat(storage.listAllFiles("s3://lake/warehouse/.bobbin-garbage"))
-                        .isEmpty();
+                assertThat(storage.listAllFiles("s3://lake/warehouse/.bobbin-garbage")
+                                .keySet())
+                        .allMatch(file -> file.endsWith(".tombstone"));
                 texts.add(cluster.query("EXPLAIN ANALYZE SELECT count(o_comment) FROM lake.s.t")
                         .toString());
                 database.crash();

@@ -78,7 +78,11 @@ record IcebergProcedures(WritableIcebergCatalog catalog) {
                         "purge_garbage",
                         List.of("schema", "table"),
                         false,
-                        call -> catalog.beginPurgeGarbage(call.key(), call.schema(), call.table())),
+                        call -> catalog.beginPurgeGarbage(
+                                call.key(),
+                                call.schema(),
+                                call.table(),
+                                name -> call.access().canWrite(catalog.calls.catalog(), name.schema(), name.name()))),
                 new Procedure.SystemCall(ROLLBACK, List.of("schema", "table", SNAPSHOT_ID), true, this::beginRollback));
     }
 

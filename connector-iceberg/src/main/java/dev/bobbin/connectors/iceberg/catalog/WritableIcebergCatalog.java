@@ -89,6 +89,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -352,7 +353,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
     public ChangeHandle beginRemoveOrphanFiles(String key, String schema, String table, Duration minimumAge) {
         return beginTableChange(key, schema, table, (identity, base) -> {
             CatalogChecks.checkAllowsDeletion(identity.name(), base);
-            return new RemoveOrphanFiles(identity, minimumAge.toMillis());
+            return new RemoveOrphanFiles(identity, minimumAge.toMillis(), System.currentTimeMillis());
         });
     }
 
@@ -399,18 +400,22 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
     /** Begins to restore the table that was last dropped under that name, whose files must still be retained. */
     public ChangeHandle beginUndropTable(String key, String schema, String table) {
         QualifiedName name = new QualifiedName(schema, table);
+        return createHandle(key, name, new UndropTable(collector.getLastDrop(name)));
+    }
+
+    /**
+     * Begins to delete the garbage of the tables and views that have or had that name, without waiting for its retention.
+     *
+     * @param isWritable whether the user may write another name of this catalog
+     */
+    public ChangeHandle beginPurgeGarbage(
+            String key, String schema, String table, Predicate<QualifiedName> isWritable) {
+        QualifiedName name = new QualifiedName(schema, table);
         return createHandle(
                 key,
                 name,
-                new UndropTable(calls.call(
-                        "find the dropped table " + name,
-                        () -> new DroppedTables(garbage).getLastDrop(metastore.get(), name))));
-    }
-
-    /** Begins to delete the garbage of the tables and views that have or had that name, without waiting for its retention. */
-    public ChangeHandle beginPurgeGarbage(String key, String schema, String table) {
-        QualifiedName name = new QualifiedName(schema, table);
-        return createHandle(key, name, new PurgeGarbage(name));
+                new PurgeGarbage(
+                        calls.call("list the garbage of " + name, () -> collector.planPurge(name, isWritable))));
     }
 
     @Override
@@ -553,7 +558,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
         (connected.hasLedger() ? Map.of(change.idempotencyKey(), payload.change()) : steps)
                 .forEach((key, step) -> outcomes.put(
                         key,
-                        new Committer(connected, storage, garbage, reader, calls, key, step, payload.clientKey())
+                        new Committer(connected, storage, changeGarbage, reader, calls, key, step, payload.clientKey())
                                 .commit(
                                         decodeFiles(files),
                                         isCascadeUnfinished && dropsExistingSchema(step)
@@ -637,9 +642,20 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
     }
 
     @Override
+    public void discardChange(ChangeHandle change) {
+        calls.run(
+                "remove the garbage records of " + change,
+                () -> changeGarbage.discardChange(
+                        change.idempotencyKey(), decodePayload(change).change()));
+    }
+
+    @Override
     public void cleanUp(ChangeHandle change, List<byte[]> keptFiles, boolean committed) {
-        decodePayload(change)
-                .getSteps(change.idempotencyKey())
+        ChangePayload payload = decodePayload(change);
+        if (!committed) {
+            calls.run("abort " + change, () -> changeGarbage.abortChange(change.idempotencyKey(), payload.change()));
+        }
+        payload.getSteps(change.idempotencyKey())
                 .forEach((key, step) -> calls.run("remove the unused files of " + change, () -> {
                     prepareFileAccess(step);
                     new FileCleaner(metastore.get(), storage)
@@ -648,7 +664,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
                                     step,
                                     step instanceof FileWrite ? decodeFiles(keptFiles) : List.of(),
                                     committed);
-                    changeGarbage.finishCleanUp(key, step, committed);
+                    changeGarbage.finishCleanUp(change.idempotencyKey(), key, step, committed);
                 }));
     }
 

@@ -1,12 +1,12 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
-import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import java.util.Optional;
 
 /** Runs the collector on the garbage of one name. It changes nothing in the catalog. */
-public record PurgeGarbage(QualifiedName name) implements CatalogChange {
+public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChange {
     @Override
     public CommitDecision decideUpdate(CommitAttempt attempt) {
         return CommitDecision.NO_EFFECT;

@@ -23,8 +23,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 
-/** Records as garbage the files in a table's data and metadata directories that no metadata refers to and no running statement may commit. */
-public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) implements TableChange {
+/**
+ * Records as garbage the files in a table's data and metadata directories that no metadata refers to and no running statement may commit.
+ *
+ * @param startEpochMillis the files' ages count up to this time, so that a late repetition records no later file
+ */
+public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis, long startEpochMillis)
+        implements TableChange {
     /** The default of {@code query_max_run_time}. The files of a write without an outcome stay this long. */
     private static final Duration MAX_WRITE_DURATION = Duration.ofDays(100);
 
@@ -53,7 +58,7 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
     /** It reads the listing, the outcomes and the table in this order, so the table shows every write that counts as ended. */
     public List<String> recordGarbage(String key, Metastore metastore, GarbageRecorder recorder) {
         FileStorage storage = recorder.storage();
-        Instant now = Instant.now();
+        Instant start = Instant.ofEpochMilli(startEpochMillis + 1);
         Map<String, Instant> files = new TreeMap<>();
         table.searchCatalog(metastore).stream()
                 .limit(1)
@@ -83,7 +88,7 @@ public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis) impl
                                         minimumAgeMillis,
                                         getProtectionPeriod(file.getKey(), endedKeys)
                                                 .toMillis()))
-                                .isAfter(now));
+                                .isAfter(start));
         return recorder.recordOrphans(key, named, files.keySet());
     }
 

@@ -5,13 +5,11 @@ import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import java.util.Optional;
 
-/** Registers a version of a dropped table again, and keeps the collectors from its files meanwhile. */
+/** Registers a version of a dropped table again. */
 public record UndropTable(DroppedTables.DroppedTable table) implements CatalogChange {
     @Override
     public CommitDecision decideUpdate(CommitAttempt attempt) {
-        CommitDecision decision = toRegistration().decideUpdate(attempt);
-        new DroppedTables(attempt.garbage()).protectFiles(attempt.key(), table);
-        return decision;
+        return toRegistration().decideUpdate(attempt);
     }
 
     @Override

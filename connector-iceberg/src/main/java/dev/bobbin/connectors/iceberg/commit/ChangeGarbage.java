@@ -4,33 +4,44 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Lists;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
-import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.adoption.ExternalFile;
+import dev.bobbin.connectors.iceberg.change.AddFiles;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
+import dev.bobbin.connectors.iceberg.change.CreateTable;
 import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
 import dev.bobbin.connectors.iceberg.change.MoveRelation;
 import dev.bobbin.connectors.iceberg.change.PurgeGarbage;
 import dev.bobbin.connectors.iceberg.change.RegisterTable;
 import dev.bobbin.connectors.iceberg.change.RemoveOrphanFiles;
+import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.change.UndropTable;
 import dev.bobbin.connectors.iceberg.deletion.DroppedTables;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
-import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.core.error.BobbinException;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Records the garbage of a change after its commit, or in its clean-up if this process has not done so then. */
+/**
+ * Makes the garbage records and the protected files follow a change's outcome. Protection precedes the swap. Garbage is recorded after
+ * the commit, or in the clean-up if this process has not done so then. Only a final outcome releases protection, since a deposed
+ * leader's rejection does not bind its successor in a metastore without a ledger.
+ */
 public final class ChangeGarbage {
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeGarbage.class);
     private static final int MAX_RECORDED_KEY_COUNT = 100_000;
     private static final int MAX_WARNING_COUNT = 10;
 
@@ -51,6 +62,54 @@ public final class ChangeGarbage {
         this.collector = collector;
     }
 
+    GarbageRecorder getRecorder() {
+        return recorder;
+    }
+
+    /** Precedes the decision of a commit attempt, which verifies that the imported files exist. */
+    void protectImportedFiles(String key, CatalogChange change) {
+        List<String> files = listImportedFiles(change);
+        if (!files.isEmpty()) {
+            SnapshotChange write = (SnapshotChange) change;
+            collector.protectImportedFiles(key, write.table().name(), write.directory(), files);
+        }
+    }
+
+    private static List<String> listImportedFiles(CatalogChange change) {
+        List<ExternalFile> files = switch (change) {
+            case AddFiles addition -> addition.files();
+            case CreateTable creation -> creation.externalFiles();
+            default -> List.of();
+        };
+        return Lists.transform(files, file -> file.entry().location());
+    }
+
+    /** Follows the decision of a commit attempt. */
+    void protectDroppedTable(String key, CatalogChange change) {
+        if (change instanceof UndropTable undrop) {
+            collector.protectDroppedTable(key, undrop.table());
+        }
+    }
+
+    /** With a ledger, a move is conditional on its base. A REST catalog passes the last version to its {@code DropListener}. */
+    void prepareSwap(String key, CatalogChange change, Update update) {
+        Map<String, Pointer> dropsByKey = new LinkedHashMap<>();
+        if (update instanceof Update.RegisterTable registration && change instanceof RegisterTable) {
+            recorder.protectFiles(key, registration.metadataLocation());
+        } else if (update instanceof Update.Move move && move.newName() == null) {
+            if (!move.keepsFiles()) {
+                dropsByKey.put(key, move.base());
+            } else if (change instanceof MoveRelation && metastore.get().hasLedger()) {
+                recorder.protectFiles(key, move.base().metadataLocation());
+            }
+        } else if (update instanceof Update.DropSchemaWithRelations cascade) {
+            cascade.drops()
+                    .forEach((dropKey, drop) -> drop.filter(move -> !move.keepsFiles())
+                            .ifPresent(move -> dropsByKey.put(dropKey, move.base())));
+        }
+        recorder.recordDropIntents(dropsByKey);
+    }
+
     /**
      * Returns the statement's warnings.
      *
@@ -63,27 +122,28 @@ public final class ChangeGarbage {
     }
 
     private List<String> finishStep(String key, CatalogChange change, ChangeOutcome outcome) {
-        if (change instanceof UndropTable undrop) {
+        if (outcome.rejection() != null
+                || change instanceof UndropTable
+                || !listImportedFiles(change).isEmpty()) {
             try {
-                new DroppedTables(recorder).releaseFiles(key, undrop.table(), outcome.rejection() == null);
+                calls.run("release protected files", () -> {
+                    if (outcome.rejection() == null) {
+                        releaseProtection(key, change);
+                    } else if (hasProtection(change)
+                            && metastore.get().findOutcome(key).isPresent()) {
+                        discardProtection(key, change);
+                    }
+                });
             } catch (BobbinException e) {
-                return List.of("The table's garbage records stay until their retention ends: " + e.getMessage());
-            }
-        }
-        if (outcome.rejection() != null) {
-            if (change instanceof RegisterTable
-                    || change instanceof UndropTable
-                    || (change instanceof MoveRelation move && move.keepsFiles())) {
-                calls.run("remove a list of protected files", () -> recorder.releaseFiles(key));
+                LOG.warn("The clean-up will remove the garbage records of {}: {}", key, e.getMessage());
             }
             return List.of();
         }
         return switch (change) {
-            case PurgeGarbage purge -> collector.purgeGarbage(purge.name());
+            case PurgeGarbage purge -> collector.purgeGarbage(purge.purge());
             case RemoveOrphanFiles removal ->
                 addClaimWarning(
                         calls.call("find orphan files", () -> removal.recordGarbage(key, metastore.get(), recorder)));
-            case MoveRelation move when move.keepsFiles() -> discardDrops(move);
             case MoveRelation move when !move.leavesGarbage() -> List.of();
             case MoveRelation _, ExpireSnapshots _ -> {
                 try {
@@ -99,18 +159,46 @@ public final class ChangeGarbage {
         };
     }
 
-    private List<String> discardDrops(MoveRelation unregistration) {
-        try {
-            calls.run(
-                    "discard garbage records",
-                    () -> MetadataFiles.findMetadata(
-                                    new StorageFileIo(recorder.storage()),
-                                    requireNonNull(unregistration.metadataLocation()))
-                            .ifPresent(collector::discardDrops));
-            return List.of();
-        } catch (BobbinException e) {
-            return List.of("The garbage records of the table's other names stay: " + e.getMessage());
+    /** Returns whether an attempt of {@code change} writes records or lists before its swap. */
+    private static boolean hasProtection(CatalogChange change) {
+        return (change instanceof MoveRelation move && move.newName() == null)
+                || change instanceof UndropTable
+                || change instanceof RegisterTable
+                || !listImportedFiles(change).isEmpty();
+    }
+
+    /** Follows a commit. */
+    private void releaseProtection(String key, CatalogChange change) {
+        if (change instanceof UndropTable undrop) {
+            new DroppedTables(recorder).finishUndrop(key, undrop.table());
+        } else if (!listImportedFiles(change).isEmpty()) {
+            collector.releaseImportedFiles(key);
         }
+    }
+
+    /** Follows the proof that {@code change} is never committed. */
+    private void discardProtection(String key, CatalogChange change) {
+        recorder.discardChange(key);
+        if (!listImportedFiles(change).isEmpty()) {
+            collector.releaseImportedFiles(key);
+        }
+    }
+
+    /**
+     * Precedes the clean-up of a statement that has failed with a known outcome. With a ledger, the clean-up needs no such knowledge.
+     * Without one, the tables that a failed drop of a schema has dropped stay dropped.
+     */
+    public void discardChange(String key, CatalogChange change) {
+        Metastore connected = metastore.get();
+        if (!connected.hasLedger() && hasProtection(change)) {
+            discardProtection(key, change);
+        }
+    }
+
+    /** The catalog overrides a ledger from which an operator has deleted rows. */
+    private boolean showsRegistration(String key, CatalogChange change) {
+        return (change instanceof RegisterTable || change instanceof UndropTable)
+                && change.findEffect(metastore.get(), key).isPresent();
     }
 
     private List<String> addClaimWarning(List<String> warnings) {
@@ -118,23 +206,65 @@ public final class ChangeGarbage {
                 .toList();
     }
 
-    /** @param committed whether the caller has proof of the commit */
-    public void finishCleanUp(String key, CatalogChange change, boolean committed) {
-        if (((change instanceof MoveRelation move && move.leavesGarbage()) || change instanceof ExpireSnapshots)
-                && recordedKeys.getIfPresent(key) == null) {
-            Metastore connected = metastore.get();
-            Optional<ChangeOutcome> outcome = (connected.hasLedger()
-                            ? connected.findOutcome(key)
-                            : change.findEffect(connected, key))
-                    .or(() -> CatalogChange.toEffect(committed))
-                    .filter(found -> found.rejection() == null);
-            if (outcome.isPresent()) {
-                if (change instanceof ExpireSnapshots expiry && !connected.hasLedger()) {
-                    expiry.restoreReferences(connected, recorder.storage(), key);
-                }
-                var _ = recordGarbage(key, change, outcome.get());
-            } else if (change instanceof MoveRelation) {
-                recorder.removeDropIntent(key);
+    /** Makes a late swap of a statement that has ended fail, if the metastore has a ledger. It precedes {@link #finishCleanUp}. */
+    public void abortChange(String key, CatalogChange change) {
+        Metastore connected = metastore.get();
+        // The clean-up of a snapshot's files aborts its change.
+        if (connected.hasLedger()
+                && !(change instanceof SnapshotChange)
+                && connected.findOutcome(key).isEmpty()
+                && !showsRegistration(key, change)) {
+            var _ = new FileCleaner(connected, recorder.storage()).abortChange(key);
+        }
+    }
+
+    /**
+     * @param statementKey differs from {@code key} for a step of a statement
+     * @param committed whether the caller has proof of the commit. Without a ledger, that does not extend to the earlier steps.
+     */
+    public void finishCleanUp(String statementKey, String key, CatalogChange change, boolean committed) {
+        if (!(hasProtection(change) || change instanceof ExpireSnapshots) || recordedKeys.getIfPresent(key) != null) {
+            return;
+        }
+        Metastore connected = metastore.get();
+        if (change instanceof UndropTable && !connected.hasLedger() && new DroppedTables(recorder).hasEnded(key)) {
+            return;
+        }
+        // A request leaves the pending ones only after its effect.
+        boolean isPending = change instanceof UndropTable
+                && connected.findPendingRequest(key).isPresent();
+        ChangeOutcome outcome = (connected.hasLedger()
+                        ? connected.findOutcome(key).or(() -> connected.findOutcome(statementKey))
+                        : change.findEffect(connected, key))
+                .or(() -> CatalogChange.toEffect(committed && key.equals(statementKey)))
+                .orElse(null);
+        if (outcome == null) {
+            if (!connected.hasLedger() && !isPending) {
+                finishUnknownChange(key, change);
+            }
+        } else if (outcome.rejection() != null) {
+            if (hasProtection(change)) {
+                discardProtection(key, change);
+            }
+        } else if ((change instanceof MoveRelation move && move.leavesGarbage()) || change instanceof ExpireSnapshots) {
+            if (change instanceof ExpireSnapshots expiry && !connected.hasLedger()) {
+                expiry.restoreReferences(connected, recorder.storage(), key);
+            }
+            var _ = recordGarbage(key, change, outcome);
+        } else {
+            releaseProtection(key, change);
+        }
+    }
+
+    /** The clean-up has given a table its name back, so no request can drop it any more. A registration's lists stay. */
+    private void finishUnknownChange(String key, CatalogChange change) {
+        if (change instanceof UndropTable) {
+            new DroppedTables(recorder).releaseFiles(key);
+        } else if (change instanceof MoveRelation move) {
+            if (move.isAtSource(metastore.get())) {
+                discardProtection(key, change);
+            } else {
+                recorder.removeUnusedDropIntent(key);
             }
         }
     }

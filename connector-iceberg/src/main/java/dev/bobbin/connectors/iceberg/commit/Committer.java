@@ -8,12 +8,9 @@ import dev.bobbin.connectors.iceberg.change.CommitAttempt;
 import dev.bobbin.connectors.iceberg.change.CommitDecision;
 import dev.bobbin.connectors.iceberg.change.CommitMarkers;
 import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
-import dev.bobbin.connectors.iceberg.change.MoveRelation;
-import dev.bobbin.connectors.iceberg.change.RegisterTable;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.change.TableChange;
 import dev.bobbin.connectors.iceberg.deletion.AttemptRecords;
-import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
@@ -49,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public record Committer(
         Metastore metastore,
         FileStorage storage,
-        GarbageRecorder garbage,
+        ChangeGarbage garbage,
         SplitReader reader,
         CatalogCalls calls,
         String key,
@@ -103,7 +100,7 @@ public record Committer(
     private ChangeOutcome commitDespiteConflicts(List<WrittenFile> files, CommitFence fence, SentSwaps swaps) {
         for (int tryCount = 1; tryCount <= MAX_TRY_COUNT; tryCount++) {
             CommitAttempt attempt =
-                    new CommitAttempt(key, files, metastore, reader, new StorageFileIo(storage), garbage);
+                    new CommitAttempt(key, files, metastore, reader, new StorageFileIo(storage), garbage.getRecorder());
             Optional<ChangeOutcome> outcome = calls.call("read its ledger", () -> metastore.findOutcome(key))
                     .or(() -> tryCommit(attempt, fence, swaps));
             if (outcome.isPresent()) {
@@ -147,7 +144,7 @@ public record Committer(
                 new AttemptRecords(storage, write.directory())
                         .writeRecord(CommitMarkers.getNewSnapshotId(put), attempt.newFiles());
             }
-            protectFiles(key, update);
+            garbage.prepareSwap(key, change, update);
             fence.checkLeadership();
             mayBeCommitted = true;
             Swap.Result result;
@@ -171,21 +168,6 @@ public record Committer(
             if (!mayBeCommitted) {
                 attempt.newFiles().deleteCreatedFiles();
             }
-        }
-    }
-
-    /** With a ledger, a move is conditional on its base. A REST catalog passes the last version to its {@code DropListener}. */
-    private void protectFiles(String stepKey, Update update) {
-        if (update instanceof Update.RegisterTable registration && change instanceof RegisterTable) {
-            garbage.protectFiles(stepKey, registration.metadataLocation());
-        } else if (update instanceof Update.Move move && move.newName() == null) {
-            if (!move.keepsFiles()) {
-                garbage.recordDropIntent(stepKey, move.base());
-            } else if (change instanceof MoveRelation && metastore.hasLedger()) {
-                garbage.protectFiles(stepKey, move.base().metadataLocation());
-            }
-        } else if (update instanceof Update.DropSchemaWithRelations cascade) {
-            cascade.drops().forEach((dropKey, drop) -> drop.ifPresent(move -> protectFiles(dropKey, move)));
         }
     }
 
@@ -263,7 +245,7 @@ public record Committer(
 
     private CommitDecision decideUpdate(CommitAttempt attempt) {
         try {
-            return clientKey == null ? change.decideUpdate(attempt) : decideUpdateOnce(attempt, clientKey);
+            return clientKey == null ? decideProtectedUpdate(attempt) : decideUpdateOnce(attempt, clientKey);
         } catch (BobbinException e) {
             if (e.getFailure().type() != ErrorType.USER_ERROR) {
                 throw e;
@@ -278,12 +260,19 @@ public record Committer(
         }
     }
 
+    private CommitDecision decideProtectedUpdate(CommitAttempt attempt) {
+        garbage.protectImportedFiles(key, change);
+        CommitDecision decision = change.decideUpdate(attempt);
+        garbage.protectDroppedTable(key, change);
+        return decision;
+    }
+
     /** The key is looked for after the decision. If it is absent then, it was absent from the base on which the swap is conditional. */
     private CommitDecision decideUpdateOnce(CommitAttempt attempt, ClientKey name) {
         QualifiedName table = ((TableChange) change).table().name();
         CommitDecision decision;
         try {
-            decision = change.decideUpdate(attempt);
+            decision = decideProtectedUpdate(attempt);
         } catch (BobbinException e) {
             // An earlier run of the same statement is the likely cause of a conflict.
             return metastore

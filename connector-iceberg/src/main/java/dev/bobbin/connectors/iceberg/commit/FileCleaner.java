@@ -103,7 +103,7 @@ public record FileCleaner(Metastore metastore, FileStorage storage) {
     }
 
     /** Records a rejection, so that a swap that is still in flight fails. Returns that swap's outcome if it was first. */
-    private ChangeOutcome abortChange(String key) {
+    ChangeOutcome abortChange(String key) {
         ChangeOutcome rejection = ChangeOutcome.ofRejection(Failure.of(
                 StandardErrorCode.TRANSACTION_CONFLICT,
                 "The change with idempotency key %s was aborted".formatted(key)));

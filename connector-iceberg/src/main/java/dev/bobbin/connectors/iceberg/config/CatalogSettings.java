@@ -157,13 +157,6 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
         });
     }
 
-    /** Returns whether another engine or a procedure can make the catalog refer to another catalog's files. */
-    boolean acceptsRegistrations() {
-        return !config.getValue(CatalogConfig.TYPE).equals("iceberg")
-                || getOptions().allowsRegisterTable()
-                || getOptions().allowsAddFiles();
-    }
-
     WarehouseIdentity getIdentity() {
         String type = config.getValue(CatalogConfig.TYPE);
         boolean hasLog = type.equals("iceberg");

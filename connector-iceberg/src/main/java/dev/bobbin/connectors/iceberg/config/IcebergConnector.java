@@ -23,13 +23,11 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
-/** Creates the Iceberg catalogs, and tells each which others may share its files. */
+/** Creates the Iceberg catalogs, and gives each collector the others, any of which may share its files. */
 public final class IcebergConnector implements Connector {
     @Override
     public List<String> getCatalogTypes() {
@@ -48,7 +46,6 @@ public final class IcebergConnector implements Connector {
         FooterCache footers = context.getSharedInstance(FooterCache.class, FooterCache::new);
         Map<String, Catalog> catalogs = new TreeMap<>();
         Map<String, IcebergCollector> collectors = new TreeMap<>();
-        Set<String> sharedNames = new TreeSet<>();
         for (CatalogConfig config : configs) {
             String name = config.name();
             CatalogSettings settings = new CatalogSettings(config, context.getMountChecks());
@@ -68,15 +65,10 @@ public final class IcebergConnector implements Connector {
                         context.getClusterIdentity(),
                         () -> collectors.entrySet().stream()
                                 .filter(peer -> !peer.getKey().equals(name))
-                                // Either catalog may hold the registration, and the other one the original.
-                                .filter(peer -> sharedNames.contains(name) || sharedNames.contains(peer.getKey()))
                                 .map(Map.Entry::getValue)
                                 .toList());
                 catalogs.put(name, catalog);
                 collectors.put(name, catalog.getGarbageCollector());
-            }
-            if (settings.acceptsRegistrations()) {
-                sharedNames.add(name);
             }
         }
         return catalogs;

@@ -1,9 +1,15 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,15 +21,65 @@ import org.apache.iceberg.io.FileIO;
 /** One listing of the cluster's catalogs, which a batch of garbage records shares. It reads each table's manifests once. */
 final class CatalogReferences {
     private final RealLocations realLocations = new RealLocations();
-    private final List<ListedRelation> relations;
+    private final List<ListedRelation> relations = new ArrayList<>();
+    private final List<GarbageStore.Entry> drops = new ArrayList<>();
+    private final List<String> damagedRecords = new ArrayList<>();
+    private final Map<String, QualifiedName> tablesByImportedFile = new HashMap<>();
     private final Set<String> candidates;
     private final Map<String, List<String>> filesByMetadataLocation = new HashMap<>();
     private final Map<String, String> listDirectoriesByProtectedFile = new HashMap<>();
 
     /** @param candidates the files of the batch */
-    CatalogReferences(List<ListedRelation> relations, Stream<String> candidates) {
-        this.relations = relations;
-        this.candidates = candidates.map(realLocations::resolveFile).collect(Collectors.toSet());
+    CatalogReferences(Stream<String> candidates) {
+        this.candidates = candidates.map(realLocations::resolveFile).collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Precedes {@link #addProtectedFiles}, which also looks for the dropped tables' metadata files. */
+    void addRelations(List<ListedRelation> listed) {
+        relations.addAll(listed);
+        listed.stream()
+                .filter(ListedRelation::isDropped)
+                .forEach(relation -> candidates.add(realLocations.resolveFile(
+                        requireNonNull(relation.summary().metadataLocation()))));
+    }
+
+    void addRecords(GarbageStore.Listing listing) {
+        damagedRecords.addAll(listing.damagedLocations());
+        listing.entries().stream()
+                .filter(entry -> entry.header().cause() == GarbageRecord.Cause.DROP_TABLE)
+                .forEach(drops::add);
+    }
+
+    void addImport(GarbageRecord record) {
+        record.files().forEach(file -> tablesByImportedFile.put(realLocations.resolveFile(file), record.name()));
+    }
+
+    /** Follows the removal of the record at {@code location}, whose table retains nothing from then on. */
+    void removeRecord(String location) {
+        relations.removeIf(relation ->
+                relation.entry() != null && relation.entry().location().equals(location));
+        drops.removeIf(entry -> entry.location().equals(location));
+    }
+
+    void checkNoneIsBeingImported(Set<String> files) {
+        if (tablesByImportedFile.isEmpty()) {
+            return;
+        }
+        for (String file : files) {
+            QualifiedName table = tablesByImportedFile.get(realLocations.resolveFile(file));
+            if (table != null) {
+                throw new DeferredDeletionException("a statement is adding them to the table " + table);
+            }
+        }
+    }
+
+    /** Returns the dropped tables, also those whose retention has ended. */
+    List<GarbageRecord> getDrops() {
+        return Lists.transform(drops, GarbageStore.Entry::header);
+    }
+
+    List<String> getDamagedRecords() {
+        return damagedRecords;
     }
 
     void addProtectedFiles(ProtectedFiles files) {

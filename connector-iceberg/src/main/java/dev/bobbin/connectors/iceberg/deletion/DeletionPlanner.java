@@ -58,13 +58,18 @@ record DeletionPlanner(FileStorage storage, Consumer<String> claimCheck) {
                         .orElse(DeletionPlan.EMPTY);
             case EXPIRE_SNAPSHOTS -> DeletionPlan.ofFiles(Set.copyOf(record.files()), Map.of());
             case REMOVE_ORPHAN_FILES -> planOrphans(record);
-            case UNDROP_TABLE, DROP_INTENT -> DeletionPlan.EMPTY;
+            case UNDROP_TABLE, DROP_INTENT, IMPORT_FILES -> DeletionPlan.EMPTY;
         };
     }
 
     /** Without its claim, the table's directory may be an empty mount point. */
     private DeletionPlan planMissingTable(GarbageRecord record) {
         claimCheck.accept(record.layout().location());
+        if (getIo().newInputFile(requireNonNull(record.metadataLocation())).exists()) {
+            throw new DeferredDeletionException(
+                    "the table's metadata file %s is invalid; repair it, or delete the table's files yourself"
+                            .formatted(record.metadataLocation()));
+        }
         return DeletionPlan.EMPTY;
     }
 

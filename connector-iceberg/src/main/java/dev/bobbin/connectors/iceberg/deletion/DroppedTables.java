@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.deletion;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
@@ -13,12 +14,16 @@ import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -32,15 +37,38 @@ public record DroppedTables(GarbageRecorder garbage) {
             QualifiedName name, @Nullable String uuid, String metadataLocation, String recordLocation) {}
 
     /** Returns the table that was last dropped as {@code name} in this catalog, and not in a copy of it. */
-    public DroppedTable getLastDrop(Metastore metastore, QualifiedName name) {
-        List<Entry> entries =
-                listDrops().filter(entry -> entry.header().name().equals(name)).toList();
-        String key = entries.reversed().stream()
+    DroppedTable getLastDrop(Metastore metastore, GarbageStore.Listing listing, QualifiedName name) {
+        List<Entry> named = listing.entries().stream()
+                .filter(entry -> entry.header().name().equals(name))
+                .toList();
+        Map<String, Long> intentEpochMillisByKey = named.stream()
                 .map(Entry::header)
-                .filter(record -> isOwnDrop(metastore, record))
+                .filter(header -> header.cause() == Cause.DROP_INTENT)
+                .collect(Collectors.toMap(GarbageRecord::key, GarbageRecord::epochMillis, Math::min));
+        for (String location : listing.damagedLocations()) {
+            if (intentEpochMillisByKey.containsKey(GarbageStore.getKey(location))) {
+                throw new BobbinException(
+                        ConnectorErrorCode.FILE_CORRUPT,
+                        "The record %s of a drop of '%s' is invalid. Repair or delete it".formatted(location, name));
+            }
+        }
+        List<Entry> entries = named.stream()
+                .filter(entry -> entry.header().cause() == Cause.DROP_TABLE)
+                .sorted(Comparator.comparingLong(entry -> intentEpochMillisByKey.getOrDefault(
+                        entry.header().key(), entry.header().epochMillis())))
+                .toList();
+        Predicate<GarbageRecord> isOwnDrop = createOwnDropTest(() -> metastore);
+        Entry lastEntry = entries.reversed().stream()
+                .filter(entry -> !metastore.hasLedger() || isOwnDrop.test(entry.header()))
                 .findFirst()
-                .orElseThrow(() -> createMissingError(name))
-                .key();
+                .orElseThrow(() -> createMissingError(name));
+        if (!isOwnDrop.test(lastEntry.header())) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "The last drop of '%s' is that of cluster '%s', which has no claim and may use a copy of the catalog. Run 'bobbin warehouse claim --join' for that cluster, or delete %s to skip the drop"
+                            .formatted(name, lastEntry.header().cluster(), lastEntry.location()));
+        }
+        String key = lastEntry.header().key();
         FileIO io = new StorageFileIo(garbage.storage());
         // Without a ledger, a drop that overlaps with a commit records two versions.
         Entry last = entries.stream()
@@ -50,33 +78,50 @@ public record DroppedTables(GarbageRecorder garbage) {
                         .thenComparing(entry -> requireNonNull(entry.header().metadataLocation())))
                 .orElseThrow();
         TableMetadata table = readMetadata(io, last);
-        // After its retention, a table no longer protects the files that it shares with other garbage.
-        if (last.isDue(System.currentTimeMillis()) && !hasAllFiles(table, io)) {
-            throw createMissingError(name);
-        }
+        checkHasAllFiles(last, table.metadataFileLocation());
         return new DroppedTable(name, table.uuid(), table.metadataFileLocation(), last.location());
     }
 
     /** Returns {@code table} under {@code name}, if this catalog has dropped it. */
     public Optional<DroppedTable> findDrop(Metastore metastore, QualifiedName name, TableMetadata table) {
-        return Streams.findLast(listDrops()
-                        .filter(entry -> entry.header().isDropOf(table) && isOwnDrop(metastore, entry.header())))
+        Predicate<GarbageRecord> isOwnDrop = createOwnDropTest(() -> metastore);
+        List<Entry> drops = listDrops()
+                .filter(entry -> entry.header().isDropOf(table) && isOwnDrop.test(entry.header()))
+                .toList();
+        return Streams.findLast(drops.stream().filter(entry -> isVersion(entry.header(), table.metadataFileLocation())))
+                .or(() -> Streams.findLast(drops.stream()))
                 .map(entry -> {
-                    if (entry.isDue(System.currentTimeMillis())
-                            && !hasAllFiles(table, new StorageFileIo(garbage.storage()))) {
-                        throw createMissingError(entry.header().name());
-                    }
+                    checkHasAllFiles(entry, table.metadataFileLocation());
                     return new DroppedTable(name, table.uuid(), table.metadataFileLocation(), entry.location());
                 });
     }
 
-    private boolean isOwnDrop(Metastore metastore, GarbageRecord record) {
-        Set<String> owners = garbage.claims()
-                .listAllOwners(requireNonNull(garbage.store().getWarehouse().root()));
-        return metastore.findOutcome(record.key()).isPresent()
-                || record.cluster().equals(garbage.claims().cluster().findName().orElse(""))
-                || owners.contains(record.cluster())
-                || (owners.isEmpty() && !metastore.hasLedger());
+    /** Returns the test of whether a record is known to be of this catalog, and not of a copy. */
+    Predicate<GarbageRecord> createOwnDropTest(Supplier<Metastore> metastore) {
+        Supplier<Set<String>> owners = Suppliers.memoize(() ->
+                garbage.claims().listAllOwners(garbage.store().getWarehouse().getRoot()));
+        return record ->
+                record.cluster().equals(garbage.claims().cluster().findName().orElse(""))
+                        || owners.get().contains(record.cluster())
+                        || (metastore.get().hasLedger()
+                                ? metastore.get().findOutcome(record.key()).isPresent()
+                                : owners.get().isEmpty());
+    }
+
+    /** After its retention, a table no longer protects the files that it shares with other garbage. */
+    private void checkHasAllFiles(Entry drop, String metadataLocation) {
+        FileIO io = new StorageFileIo(garbage.storage());
+        if (drop.isDue(garbage.store().getClock().readWallMillis())
+                && MetadataFiles.findMetadata(io, metadataLocation)
+                        .filter(table -> hasAllFiles(table, io))
+                        .isEmpty()) {
+            throw createMissingError(drop.header().name());
+        }
+    }
+
+    private static boolean isVersion(GarbageRecord drop, String metadataLocation) {
+        return IcebergLocations.getFileName(metadataLocation)
+                .equals(IcebergLocations.getFileName(requireNonNull(drop.metadataLocation())));
     }
 
     private static TableMetadata readMetadata(FileIO io, Entry entry) {
@@ -93,43 +138,68 @@ public record DroppedTables(GarbageRecorder garbage) {
                 .isPresent();
     }
 
-    /** Keeps every collector from the files of {@code table} until {@link #releaseFiles}. It throws if one has begun to delete them. */
-    public void protectFiles(String key, DroppedTable table) {
+    /**
+     * Keeps every collector from the files of {@code table} until {@link #finishUndrop}. It throws if one has begun to delete them.
+     *
+     * @param otherStores those of the cluster's other catalogs
+     */
+    void protectFiles(String key, DroppedTable table, Supplier<List<GarbageStore>> otherStores) {
         GarbageStore store = garbage.store();
-        GarbageRecord drop =
-                store.findRecord(table.recordLocation()).orElseThrow(() -> createMissingError(table.name()));
-        var _ = store.addRecord(new GarbageRecord(
+        Entry entry = listDrops()
+                .filter(candidate -> candidate.location().equals(table.recordLocation()))
+                .findFirst()
+                .orElseThrow(() -> createMissingError(table.name()));
+        GarbageRecord drop = entry.header();
+        boolean isDroppedVersion = isVersion(drop, table.metadataLocation());
+        long now = store.getClock().readWallMillis();
+        store.addRecord(new GarbageRecord(
                 key,
                 Cause.UNDROP_TABLE,
                 drop.name(),
                 drop.cluster(),
-                System.currentTimeMillis(),
+                now,
                 drop.layout(),
                 drop.metadataLocation(),
-                List.of()));
+                isDroppedVersion ? List.of(entry.location()) : List.of()));
+        store.cancelPasses();
+        if (entry.isDue(now)) {
+            otherStores.get().forEach(GarbageStore::cancelPasses);
+        }
         if (!store.isIntact(table.recordLocation())) {
             throw createMissingError(table.name());
         }
+        checkHasAllFiles(entry, table.metadataLocation());
         // register_table can name another version than the dropped one, which another catalog has then written.
-        if (!IcebergLocations.getFileName(table.metadataLocation())
-                .equals(IcebergLocations.getFileName(requireNonNull(drop.metadataLocation())))) {
+        if (!isDroppedVersion) {
             garbage.protectFiles(key, table.metadataLocation());
         }
     }
 
-    /** @param isRestored whether the catalog has the table again, so that its drop has left no garbage */
-    public void releaseFiles(String key, DroppedTable table, boolean isRestored) {
-        GarbageStore store = garbage.store();
-        if (isRestored) {
-            store.findRecord(table.recordLocation()).ifPresent(drop -> removeRecords(drop.key()));
-        }
-        removeRecords(key);
+    /** Follows the commit of an undrop. The drop stays if the catalog has got another version, whose lists protect its files. */
+    public void finishUndrop(String key, DroppedTable table) {
+        finishUndrop(
+                key,
+                garbage.store()
+                                .findRecord(table.recordLocation())
+                                .filter(drop -> !isVersion(drop, table.metadataLocation()))
+                                .isPresent()
+                        ? List.of()
+                        : List.of(table.recordLocation()));
     }
 
-    private void removeRecords(String key) {
-        garbage.store().listEntries().stream()
-                .filter(entry -> entry.header().key().equals(key))
-                .forEach(entry -> garbage.store().removeRecord(entry.location()));
+    /** @param dropLocations the records of the drops that the undrop has reversed */
+    void finishUndrop(String key, List<String> dropLocations) {
+        dropLocations.forEach(location -> garbage.store().addTombstone(GarbageStore.getKey(location)));
+        garbage.store().addTombstone(key);
+    }
+
+    /** Follows an undrop that has ended with an unknown outcome, and none of whose requests can still arrive. */
+    public void releaseFiles(String key) {
+        finishUndrop(key, List.of());
+    }
+
+    public boolean hasEnded(String undropKey) {
+        return garbage.store().hasTombstone(undropKey);
     }
 
     /** Returns the UUIDs of the dropped tables whose location is {@code location}. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param key the change's idempotency key
  * @param cluster the {@link dev.bobbin.spi.write.ClusterIdentity} of the writer; empty if it had none
  * @param metadataLocation the last version of a dropped table or view, through which its files are found
- * @param files those of an expiry or of a removal of orphan files
+ * @param epochMillis when it was written. That of a drop intent also follows the earlier drops of its name, and so orders them.
+ * @param files those of an expiry, a removal of orphan files or an import; for an undrop, the record of the drop that it reverses
  */
 record GarbageRecord(
         String key,
@@ -35,10 +36,12 @@ record GarbageRecord(
         /** No garbage. It protects a dropped table's files while the table is registered again. */
         UNDROP_TABLE,
         /** No garbage. It protects a table's files between the commit of its drop and the drop's record. */
-        DROP_INTENT;
+        DROP_INTENT,
+        /** No garbage. It protects existing files until the change that adds them to a table has ended. */
+        IMPORT_FILES;
 
         boolean isGarbage() {
-            return this != UNDROP_TABLE && this != DROP_INTENT;
+            return this != UNDROP_TABLE && this != DROP_INTENT && this != IMPORT_FILES;
         }
     }
 
@@ -46,6 +49,15 @@ record GarbageRecord(
         return cause == Cause.DROP_TABLE
                 && Objects.equals(layout.uuid(), table.uuid())
                 && IcebergLocations.isInside(layout.location(), table.location());
+    }
+
+    boolean isUndropOf(GarbageRecord garbage) {
+        return cause == Cause.UNDROP_TABLE && layout.location().equals(garbage.layout.location());
+    }
+
+    boolean hasSameTable(GarbageRecord other) {
+        return Objects.equals(layout.uuid(), other.layout.uuid())
+                && (layout.uuid() != null || layout.location().equals(other.layout.location()));
     }
 
     GarbageRecord withoutFiles() {

@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -45,9 +47,21 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
                 ? MetadataFiles.findMetadata(io, location).map(RelationLayout::ofTable)
                 : MetadataFiles.readIfValid(
                         () -> RelationLayout.ofView(ViewMetadataParser.read(io, location), location));
-        return layout.map(found -> addRecord(
+        List<String> warnings = layout.map(found -> addRecord(
                         key, isTable ? Cause.DROP_TABLE : Cause.DROP_VIEW, dropped.name(), found, location, List.of()))
                 .orElse(List.of());
+        if (isTable && store.getWarehouse().root() != null) {
+            try {
+                if (layout.isPresent()) {
+                    store.completeDropIntent(key);
+                } else {
+                    store.removeDropIntent(key);
+                }
+            } catch (BobbinException e) {
+                LOG.warn("The intent of the drop of {} stays pending: {}", dropped.name(), e.getMessage());
+            }
+        }
+        return warnings;
     }
 
     /**
@@ -60,6 +74,9 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
                     .orElseThrow(
                             () -> new IllegalStateException(store.getWarehouse().keyName() + " is not set"))
                     .addTable(key, MetadataFiles.readMetadata(new StorageFileIo(storage), metadataLocation));
+            if (store.hasTombstone(getListKey(key))) {
+                discardChange(key);
+            }
         } catch (RuntimeException e) {
             throw new BobbinException(
                     ConnectorErrorCode.ICEBERG_COMMIT_REFUSED,
@@ -67,9 +84,18 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
         }
     }
 
-    /** Reverts {@link #protectFiles} for a rejected change. */
-    public void releaseFiles(String key) {
-        findProtectedFiles().ifPresent(files -> files.removeLists(key));
+    /** Removes the records and the lists of a change that is never committed, also those that one of its attempts writes later. */
+    public void discardChange(String key) {
+        findProtectedFiles().ifPresent(files -> {
+            store.addTombstone(key);
+            store.addTombstone(getListKey(key));
+            files.removeLists(key);
+        });
+    }
+
+    /** The lists have a tombstone of their own, since those of a committed undrop outlast its record. */
+    private static String getListKey(String key) {
+        return key + "-lists";
     }
 
     Optional<ProtectedFiles> findProtectedFiles() {
@@ -89,34 +115,61 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
         }
     }
 
-    /** Precedes the swap that drops a table. If the storage fails, it refuses the commit, which would leave the files unprotected. */
-    public void recordDropIntent(String key, Pointer dropped) {
-        if (dropped.kind() != PointerStore.Kind.TABLE || store.getWarehouse().root() == null) {
-            return;
-        }
-        try {
-            MetadataFiles.findMetadata(new StorageFileIo(storage), dropped.metadataLocation())
-                    .ifPresent(table -> store.addDropIntent(new GarbageRecord(
-                            key,
-                            Cause.DROP_INTENT,
-                            dropped.name(),
-                            claims.cluster().findName().orElse(""),
-                            System.currentTimeMillis(),
-                            RelationLayout.ofTable(table),
-                            dropped.metadataLocation(),
-                            List.of())));
-        } catch (BobbinException e) {
-            throw new BobbinException(
-                    ConnectorErrorCode.ICEBERG_COMMIT_REFUSED,
-                    "Cannot record the drop of %s: %s".formatted(dropped.name(), e.getMessage()));
+    /**
+     * Precedes the swap that drops tables. If the storage fails, it refuses the commit, which would leave the files unprotected. Every
+     * earlier drop of a name has written its intent by then, so the intents' order does not depend on the clock.
+     */
+    public void recordDropIntents(Map<String, Pointer> dropsByKey) {
+        Supplier<Map<QualifiedName, Long>> lastEpochMillisByName = Suppliers.memoize(() -> store.listEntries().stream()
+                .map(GarbageStore.Entry::header)
+                .filter(header -> header.cause() == Cause.DROP_TABLE || header.cause() == Cause.DROP_INTENT)
+                .collect(Collectors.toMap(GarbageRecord::name, GarbageRecord::epochMillis, Math::max)));
+        dropsByKey.forEach((key, dropped) -> {
+            if (dropped.kind() != PointerStore.Kind.TABLE
+                    || store.getWarehouse().root() == null) {
+                return;
+            }
+            try {
+                MetadataFiles.findMetadata(new StorageFileIo(storage), dropped.metadataLocation())
+                        .ifPresent(table -> store.addDropIntent(new GarbageRecord(
+                                key,
+                                Cause.DROP_INTENT,
+                                dropped.name(),
+                                claims.cluster().findName().orElse(""),
+                                Math.max(
+                                        store.getClock().readWallMillis(),
+                                        lastEpochMillisByName.get().getOrDefault(dropped.name(), 0L) + 1),
+                                RelationLayout.ofTable(table),
+                                dropped.metadataLocation(),
+                                List.of())));
+            } catch (BobbinException e) {
+                throw new BobbinException(
+                        ConnectorErrorCode.ICEBERG_COMMIT_REFUSED,
+                        "Cannot record the drop of %s: %s".formatted(dropped.name(), e.getMessage()));
+            }
+        });
+    }
+
+    /** Follows a drop whose outcome stays unknown, in a metastore without a ledger. Its record precedes its request. */
+    public void removeUnusedDropIntent(String key) {
+        if (store.listRecords().listWithoutRecordedIntents().stream()
+                .anyMatch(entry -> entry.header().cause() == Cause.DROP_INTENT
+                        && entry.header().key().equals(key))) {
+            store.removeDropIntent(key);
         }
     }
 
-    /** Follows a drop that was not committed. Any other intent stays until the collector removes it. */
-    public void removeDropIntent(String key) {
-        if (store.getWarehouse().root() != null) {
-            store.removeDropIntent(key);
-        }
+    /** Keeps every collector from {@code files} while the record exists. */
+    void recordImport(String key, QualifiedName table, String directory, List<String> files) {
+        store.addRecord(new GarbageRecord(
+                key,
+                Cause.IMPORT_FILES,
+                table,
+                claims.cluster().findName().orElse(""),
+                store.getClock().readWallMillis(),
+                new RelationLayout(null, directory, directory, List.of(), true),
+                null,
+                files));
     }
 
     /** Records the files of the snapshots that {@code start} has and {@code current} lacks. */
@@ -177,12 +230,12 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
             return List.of("The files of %s in %s stay, because garbage is recorded only if %s is set"
                     .formatted(name, layout.location(), store.getWarehouse().keyName()));
         }
-        var _ = store.addRecord(new GarbageRecord(
+        store.addRecord(new GarbageRecord(
                 key,
                 cause,
                 name,
                 claims.cluster().findName().orElse(""),
-                System.currentTimeMillis(),
+                store.getClock().readWallMillis(),
                 layout,
                 metadataLocation,
                 files));

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.LedgerFormat;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
@@ -18,24 +20,41 @@ import dev.bobbin.spi.io.ParallelLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The garbage records of one catalog: immutable files in a directory that its clusters share. An empty marker beside a record says
- * that the deletion of its files has begun, and an operator's confirmation that no other catalog uses them.
+ * that the deletion of its files has begun, and an operator's confirmation that no other catalog uses them. A change's tombstone cancels
+ * all its records, also those that a paused or returning coordinator writes later.
  */
 public final class GarbageStore {
     public static final String DIRECTORY_NAME = ".bobbin-garbage";
 
     private static final String RECORD_SUFFIX = ".garbage";
     private static final String MARKER_SUFFIX = ".deleting";
+    private static final String PENDING_SUFFIX = ".pending";
+    private static final String TOMBSTONE_SUFFIX = ".tombstone";
+    private static final String PASS_SUFFIX = ".pass";
     static final String CONFIRMATION_SUFFIX = ".confirmed";
+
+    /** A larger difference between the storage's clock and a coordinator's shows that one of them is wrong. */
+    static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
 
     /** Much longer than {@code query.commit-timeout}. */
     private static final Duration MAX_CHANGE_DURATION = Duration.ofDays(1);
+
+    /** Much longer than a coordinator is paused, or a lost cluster is absent. */
+    private static final Duration TOMBSTONE_LIFETIME = Duration.ofDays(100);
 
     /** @param header the record without its files */
     record Entry(String location, GarbageRecord header, long dueEpochMillis, boolean isMarked) {
@@ -44,44 +63,95 @@ public final class GarbageStore {
         }
     }
 
+    /**
+     * @param entries the valid records without a tombstone, the oldest first
+     * @param damagedLocations the invalid records whose retention may not have ended
+     * @param files the modification times of all files
+     */
+    record Listing(List<Entry> entries, List<String> damagedLocations, Map<String, Instant> files) {
+        /** Returns whether the drop of {@code intent} has never had its record. An operator may remove one later. */
+        boolean isPendingDrop(Entry intent) {
+            return files.containsKey(intent.location() + PENDING_SUFFIX);
+        }
+
+        List<Entry> listWithoutRecordedIntents() {
+            Set<String> recordedKeys = entries.stream()
+                    .map(Entry::header)
+                    .filter(header -> header.cause().isGarbage())
+                    .map(GarbageRecord::key)
+                    .collect(Collectors.toSet());
+            return entries.stream()
+                    .filter(entry -> entry.header().cause() != GarbageRecord.Cause.DROP_INTENT
+                            || !recordedKeys.contains(entry.header().key()))
+                    .toList();
+        }
+    }
+
     private final FileStorage storage;
     private final Warehouse warehouse;
     private final String catalogName;
-    private final Duration retention;
+    private final RetentionClock clock;
     private final Cache<String, GarbageRecord> headers =
             Caffeine.newBuilder().softValues().build();
 
-    /** @param catalogName tells the catalog from others with the same location */
     public GarbageStore(FileStorage storage, Warehouse warehouse, String catalogName, Duration retention) {
+        this(
+                storage,
+                warehouse,
+                catalogName,
+                new RetentionClock(InstantSource.system(), Ticker.systemTicker(), retention));
+    }
+
+    /** @param catalogName tells the catalog from others with the same location */
+    public GarbageStore(FileStorage storage, Warehouse warehouse, String catalogName, RetentionClock clock) {
         this.storage = storage;
         this.warehouse = warehouse;
         this.catalogName = catalogName;
-        this.retention = retention;
+        this.clock = clock;
     }
 
     public Warehouse getWarehouse() {
         return warehouse;
     }
 
+    FileStorage getStorage() {
+        return storage;
+    }
+
+    RetentionClock getClock() {
+        return clock;
+    }
+
     Duration getRetention() {
-        return retention;
+        return clock.getRetention();
     }
 
-    /** Returns the record's location. A repetition finds its file, and replaces it only if a kill has left it incomplete. */
-    String addRecord(GarbageRecord record) {
-        String location = "%s/%s-%s%s"
-                .formatted(
-                        getDirectory(),
-                        record.key(),
-                        Hashing.farmHashFingerprint64().hashString(record.metadataLocation() + record.files(), UTF_8),
-                        RECORD_SUFFIX);
-        writeRecord(location, record);
-        return location;
+    /** A repetition finds its file, and replaces it only if a kill has left it incomplete. */
+    void addRecord(GarbageRecord record) {
+        writeRecord(
+                "%s/%s-%s%s"
+                        .formatted(
+                                getDirectory(),
+                                record.key(),
+                                Hashing.farmHashFingerprint64()
+                                        .hashString(record.metadataLocation() + record.files(), UTF_8),
+                                RECORD_SUFFIX),
+                record);
     }
 
-    /** A drop has one intent, which names the version of its first attempt. */
+    /** A drop has one intent, which names the version of its first attempt. It is pending until {@link #completeDropIntent}. */
     void addDropIntent(GarbageRecord intent) {
-        writeRecord(getIntentLocation(intent.key()), intent);
+        String location = getIntentLocation(intent.key());
+        if (!hasFile(location)) {
+            createMarker(location + PENDING_SUFFIX);
+        }
+        writeRecord(location, intent);
+    }
+
+    void completeDropIntent(String key) {
+        if (hasFile(getIntentLocation(key) + PENDING_SUFFIX)) {
+            storage.deleteFiles(List.of(getIntentLocation(key) + PENDING_SUFFIX));
+        }
     }
 
     void removeDropIntent(String key) {
@@ -90,6 +160,68 @@ public final class GarbageStore {
 
     private String getIntentLocation(String key) {
         return "%s/%s-intent%s".formatted(getDirectory(), key, RECORD_SUFFIX);
+    }
+
+    /** Returns the idempotency key in the name of a record, or of one of its markers. */
+    static String getKey(String location) {
+        return IcebergLocations.getFileName(location).replaceFirst("-[^-]*$", "");
+    }
+
+    /** Removes the records of {@code key} for good. */
+    void addTombstone(String key) {
+        createMarker(getDirectory() + "/" + key + TOMBSTONE_SUFFIX);
+        removeRecords(key);
+    }
+
+    boolean hasTombstone(String key) {
+        return hasFile(getDirectory() + "/" + key + TOMBSTONE_SUFFIX);
+    }
+
+    void removeRecords(String key) {
+        listFiles().keySet().stream()
+                .filter(file -> file.endsWith(RECORD_SUFFIX) && getKey(file).equals(key))
+                .forEach(this::removeRecord);
+    }
+
+    DeletionPass beginPass() {
+        String location = getDirectory() + "/" + UUID.randomUUID() + PASS_SUFFIX;
+        createMarker(location);
+        return new DeletionPass(this, location);
+    }
+
+    void cancelPasses() {
+        deleteFiles(listFiles().keySet().stream().filter(file -> file.endsWith(PASS_SUFFIX)));
+    }
+
+    /** Removes what killed processes have left, and old tombstones. */
+    void removeObsoleteFiles(Listing listing) {
+        Set<String> canceledKeys = getCanceledKeys(listing.files().keySet());
+        Instant now = Instant.ofEpochMilli(clock.readEpochMillis());
+        deleteFiles(listing.files().entrySet().stream()
+                .filter(file -> {
+                    String location = file.getKey();
+                    Duration age = Duration.between(file.getValue(), now);
+                    if (location.endsWith(TOMBSTONE_SUFFIX)) {
+                        return age.compareTo(TOMBSTONE_LIFETIME) > 0;
+                    }
+                    return canceledKeys.contains(getKey(location))
+                            || (location.endsWith(PASS_SUFFIX) && age.compareTo(MAX_CHANGE_DURATION) > 0);
+                })
+                .map(Map.Entry::getKey));
+    }
+
+    private static Set<String> getCanceledKeys(Set<String> files) {
+        return files.stream()
+                .filter(file -> file.endsWith(TOMBSTONE_SUFFIX))
+                .map(file -> IcebergLocations.getFileName(file).replace(TOMBSTONE_SUFFIX, ""))
+                .collect(Collectors.toSet());
+    }
+
+    private void deleteFiles(Stream<String> locations) {
+        List<String> list = locations.toList();
+        if (!list.isEmpty()) {
+            storage.deleteFiles(list);
+        }
     }
 
     private void writeRecord(String location, GarbageRecord record) {
@@ -104,26 +236,57 @@ public final class GarbageStore {
             file.write(bytes, 0, bytes.length);
             file.finish();
         }
+        // Release 0.4.0 reads no tombstones.
+        if (hasTombstone(record.key())) {
+            removeRecord(location);
+        }
     }
 
-    /** Returns the valid records, the oldest first. */
     List<Entry> listEntries() {
-        if (warehouse.root() == null) {
-            return List.of();
-        }
-        Set<String> files = storage.listAllFiles(getDirectory()).keySet();
-        headers.asMap().keySet().retainAll(files);
-        return ParallelLoader.loadAll(
-                        files.stream()
-                                .filter(file -> file.endsWith(RECORD_SUFFIX))
-                                .toList(),
-                        file -> findHeader(file)
-                                .map(header -> new Entry(
-                                        file, header, getDueEpochMillis(header), files.contains(file + MARKER_SUFFIX))))
-                .stream()
-                .flatMap(Optional::stream)
-                .sorted(Comparator.comparingLong(entry -> entry.header().epochMillis()))
+        return listRecords().entries();
+    }
+
+    Listing listRecords() {
+        Map<String, Instant> files = listFiles();
+        headers.asMap().keySet().retainAll(files.keySet());
+        Set<String> canceledKeys = getCanceledKeys(files.keySet());
+        List<String> locations = files.keySet().stream()
+                .filter(file -> file.endsWith(RECORD_SUFFIX) && !canceledKeys.contains(getKey(file)))
                 .toList();
+        List<Optional<GarbageRecord>> found = ParallelLoader.loadAll(locations, this::findHeader);
+        List<Entry> entries = new ArrayList<>();
+        List<String> damagedLocations = new ArrayList<>();
+        for (int index = 0; index < locations.size(); index++) {
+            String location = locations.get(index);
+            long storedEpochMillis = requireNonNull(files.get(location)).toEpochMilli();
+            GarbageRecord header = found.get(index).orElse(null);
+            if (header != null) {
+                entries.add(new Entry(
+                        location,
+                        header,
+                        getDueEpochMillis(header, storedEpochMillis),
+                        files.containsKey(location + MARKER_SUFFIX)));
+            } else if (clock.readEpochMillis() - storedEpochMillis
+                            < getRetention().toMillis()
+                    && isDamaged(location)) {
+                damagedLocations.add(location);
+            }
+        }
+        entries.sort(Comparator.comparingLong(entry -> entry.header().epochMillis()));
+        return new Listing(entries, damagedLocations, files);
+    }
+
+    private Map<String, Instant> listFiles() {
+        return warehouse.root() == null ? Map.of() : storage.listAllFiles(getDirectory());
+    }
+
+    /** An empty file is one that is being written, or whose writer was killed, so its change has not relied on it. */
+    private boolean isDamaged(String location) {
+        return MetadataFiles.readIfValid(() -> storage.describeFile(location))
+                        .filter(file -> file.sizeBytes() > 0)
+                        .isPresent()
+                && findRecord(location).isEmpty()
+                && hasFile(location);
     }
 
     private Optional<GarbageRecord> findHeader(String location) {
@@ -133,9 +296,13 @@ public final class GarbageStore {
         return header;
     }
 
-    private long getDueEpochMillis(GarbageRecord record) {
+    /** The retention starts at {@code storedEpochMillis}, by the storage's clock, if the writer's clock was behind that. */
+    private long getDueEpochMillis(GarbageRecord record, long storedEpochMillis) {
         return LongMath.saturatedAdd(
-                record.epochMillis(), (record.cause().isGarbage() ? retention : MAX_CHANGE_DURATION).toMillis());
+                storedEpochMillis - MAX_CLOCK_SKEW.toMillis() > record.epochMillis()
+                        ? storedEpochMillis
+                        : record.epochMillis(),
+                (record.cause().isGarbage() ? getRetention() : MAX_CHANGE_DURATION).toMillis());
     }
 
     /** Returns nothing if the file is missing or invalid. */
@@ -150,11 +317,11 @@ public final class GarbageStore {
     }
 
     void markDeletion(Entry entry) {
-        new StorageFileIo(storage).createEmptyFileIfMissing(entry.location() + MARKER_SUFFIX);
+        createMarker(entry.location() + MARKER_SUFFIX);
     }
 
-    boolean isConfirmed(Entry entry) {
-        return hasFile(entry.location() + CONFIRMATION_SUFFIX);
+    private void createMarker(String location) {
+        new StorageFileIo(storage).createEmptyFileIfMissing(location);
     }
 
     /** Returns whether no deletion of the record's files has begun. It reads in the opposite order to {@link #removeRecord}. */
@@ -164,7 +331,8 @@ public final class GarbageStore {
 
     void removeRecord(String location) {
         storage.deleteFiles(List.of(location));
-        storage.deleteFiles(List.of(location + MARKER_SUFFIX, location + CONFIRMATION_SUFFIX));
+        storage.deleteFiles(
+                List.of(location + MARKER_SUFFIX, location + CONFIRMATION_SUFFIX, location + PENDING_SUFFIX));
     }
 
     boolean hasFile(String location) {

@@ -1,16 +1,13 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
-import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
@@ -31,10 +28,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,8 +45,8 @@ import org.slf4j.LoggerFactory;
  * claimed its directory, and no table or view of the cluster's catalogs refers to it, nor a dropped one within its retention, nor one of the
  * {@link UnknownVersions}. It never deletes {@link ProtectedFiles}.
  *
- * <p>For each batch it finds the files, marks the records, lists the records, and lists the catalogs, in this order. An undrop adds its
- * record before it looks for the marker, so at least one of the two sees the other.
+ * <p>For each batch it finds the files, begins a {@link DeletionPass}, lists the records, and lists the catalogs, in this order. Evidence
+ * that is unreadable makes the garbage wait.
  */
 public final class IcebergCollector implements GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(IcebergCollector.class);
@@ -61,13 +58,22 @@ public final class IcebergCollector implements GarbageCollector {
     private static final Duration MAX_INTERVAL = Duration.ofMinutes(1);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
 
-    private record Deferral(String reason, long retryEpochMillis) {}
+    private static final int MAX_CANCELED_ROUND_COUNT = 3;
+
+    private record Deferral(String reason, long retryNanos) {}
 
     /**
      * @param warnings about the files that are in use, and so are no garbage
-     * @param waitReasons of the records that stay
+     * @param failures of the records that stay
      */
-    private record Report(List<String> warnings, List<String> waitReasons) {}
+    private record Report(List<String> warnings, Map<Entry, RuntimeException> failures) {}
+
+    /**
+     * The records that a purge deletes. They are fixed when it begins, so that a late repetition affects no later garbage.
+     *
+     * @param isComplete false if the table also has garbage under a name that the user may not write
+     */
+    public record Purge(QualifiedName name, List<String> recordLocations, boolean isComplete) {}
 
     private final CatalogCalls calls;
     private final Supplier<Metastore> metastore;
@@ -75,13 +81,14 @@ public final class IcebergCollector implements GarbageCollector {
     private final FileStorage storage;
     private final GarbageStore store;
     private final StorageClaims claims;
+    private final RetainedRecords records;
     private final Supplier<List<IcebergCollector>> otherCatalogs;
     private final Map<String, Deferral> deferrals = new ConcurrentHashMap<>();
 
     /** Keeps a purge from failing on files that this process is deleting. Safety does not depend on it. */
     private final Lock batchLock = new ReentrantLock(true);
 
-    /** @param otherCatalogs the collectors of the cluster's catalogs that may refer to the same files */
+    /** @param otherCatalogs the collectors of the cluster's other Iceberg catalogs */
     public IcebergCollector(
             CatalogCalls calls,
             Supplier<Metastore> metastore,
@@ -93,6 +100,7 @@ public final class IcebergCollector implements GarbageCollector {
         storage = recorder.storage();
         store = recorder.store();
         claims = recorder.claims();
+        records = new RetainedRecords(calls, metastore, recorder);
         this.otherCatalogs = otherCatalogs;
     }
 
@@ -103,7 +111,14 @@ public final class IcebergCollector implements GarbageCollector {
     }
 
     @Override
+    public void observeClock() {
+        var _ = store.getClock().readWallMillis();
+    }
+
+    @Override
     public List<PendingGarbage> listGarbage() {
+        long wallMillis = store.getClock().readWallMillis();
+        long epochMillis = store.getClock().readEpochMillis();
         List<Entry> entries = store.listEntries();
         Optional<String> missingClaim = entries.isEmpty() ? Optional.empty() : findMissingClaim(tryReadDatabaseId());
         return entries.stream()
@@ -118,94 +133,136 @@ public final class IcebergCollector implements GarbageCollector {
                         missingClaim
                                 .or(() -> Optional.ofNullable(deferrals.get(entry.location()))
                                         .map(Deferral::reason))
-                                .orElse(null),
+                                .orElse(
+                                        entry.isDue(wallMillis) && !entry.isDue(epochMillis)
+                                                ? "the clock has jumped ahead by %d s, which counts only after one retention"
+                                                        .formatted((wallMillis - epochMillis) / 1000)
+                                                : null),
                         entry.location()))
                 .toList();
     }
 
     @Override
     public void collectGarbage() {
-        List<Entry> entries = store.listEntries();
-        deferrals.keySet().retainAll(entries.stream().map(Entry::location).collect(Collectors.toSet()));
-        long now = System.currentTimeMillis();
-        List<Entry> due = entries.stream()
-                .filter(entry -> entry.isDue(now))
+        GarbageStore.Listing listing = records.completeRecords();
+        deferrals.keySet().retainAll(listing.files().keySet());
+        List<Entry> due = records.selectDue(listing, store.getClock().readEpochMillis()).stream()
                 .filter(entry -> Optional.ofNullable(deferrals.get(entry.location()))
-                        .filter(deferral -> deferral.retryEpochMillis() > now)
+                        .filter(deferral -> deferral.retryNanos() - System.nanoTime() > 0)
                         .isEmpty())
                 .toList();
         if (!due.isEmpty() && findMissingClaim(readDatabaseId()).isEmpty()) {
             var _ = deleteGarbage(due, false);
         }
+        store.removeObsoleteFiles(listing);
     }
 
     /**
-     * Deletes the garbage of the table or view that has {@code name}, and of those that had it, without waiting for the retention.
+     * Selects the garbage of the table or view that has {@code name}, and of those that had it. Their UUIDs find the expired and orphan
+     * files that were recorded under other names.
+     *
+     * @param isWritable tests the other names of a table that has left {@code name} by a rename
+     */
+    public Purge planPurge(QualifiedName name, Predicate<QualifiedName> isWritable) {
+        List<Entry> entries = records.completeRecords().entries().stream()
+                .filter(entry -> entry.header().cause().isGarbage())
+                .toList();
+        Set<String> uuids = new HashSet<>();
+        Set<String> lastUuids = new HashSet<>();
+        calls.call("load table " + name, () -> metastore.get().findTable(name))
+                .map(TableMetadata::uuid)
+                .ifPresent(lastUuids::add);
+        for (Entry entry : entries) {
+            String uuid = entry.header().layout().uuid();
+            if (uuid != null && entry.header().name().equals(name)) {
+                (entry.header().metadataLocation() == null ? uuids : lastUuids).add(uuid);
+            }
+        }
+        List<String> locations = new ArrayList<>();
+        boolean isComplete = true;
+        for (Entry entry : entries) {
+            GarbageRecord header = entry.header();
+            String uuid = header.metadataLocation() == null ? header.layout().uuid() : null;
+            if (header.name().equals(name)
+                    || lastUuids.contains(uuid)
+                    || (uuids.contains(uuid) && isWritable.test(header.name()))) {
+                locations.add(entry.location());
+            } else {
+                isComplete &= !uuids.contains(uuid);
+            }
+        }
+        return new Purge(name, locations, isComplete);
+    }
+
+    /**
+     * Deletes garbage without waiting for its retention.
      *
      * @return warnings about the files that another table uses
      * @throws BobbinException with {@code PURGE_INCOMPLETE} if garbage stays
      */
-    public List<String> purgeGarbage(QualifiedName name) {
-        Report report = findMissingClaim(tryReadDatabaseId())
-                .map(reason -> new Report(List.of(), List.of(reason)))
-                .orElseGet(() -> deleteGarbage(selectEntries(name), true));
-        if (!report.waitReasons().isEmpty()) {
-            throw new BobbinException(
-                    ConnectorErrorCode.PURGE_INCOMPLETE,
-                    "Garbage of %s stays, because %s"
-                            .formatted(name, report.waitReasons().getFirst()));
+    public List<String> purgeGarbage(Purge purge) {
+        Optional<String> reason = findMissingClaim(tryReadDatabaseId());
+        if (reason.isEmpty()) {
+            Set<String> locations = Set.copyOf(purge.recordLocations());
+            Report report = deleteGarbage(
+                    store.listEntries().stream()
+                            .filter(entry -> locations.contains(entry.location()))
+                            .toList(),
+                    true);
+            if (report.failures().isEmpty() && purge.isComplete()) {
+                return report.warnings();
+            }
+            reason = report.failures().values().stream().findFirst().map(IcebergCollector::getReason);
         }
-        return report.warnings();
+        throw new BobbinException(
+                ConnectorErrorCode.PURGE_INCOMPLETE,
+                "Garbage of %s stays, because %s"
+                        .formatted(
+                                purge.name(),
+                                reason.orElse("it was recorded under a name that the user may not write")));
+    }
+
+    /** Returns the table that was last dropped as {@code name}. */
+    public DroppedTables.DroppedTable getLastDrop(QualifiedName name) {
+        return calls.call(
+                "find the dropped table " + name,
+                () -> new DroppedTables(recorder).getLastDrop(metastore.get(), records.completeRecords(), name));
+    }
+
+    /** Precedes the commit of an undrop. It throws if the deletion of the table has begun. */
+    public void protectDroppedTable(String key, DroppedTables.DroppedTable table) {
+        new DroppedTables(recorder)
+                .protectFiles(key, table, () -> Lists.transform(otherCatalogs.get(), catalog -> catalog.store));
     }
 
     /**
-     * Removes the records of the drops of an unregistered table, which were of its other names. They would also stand for the files that
-     * its next owner writes.
+     * Keeps every collector from existing {@code files} until {@link #releaseImportedFiles}. It precedes the check that they exist, and
+     * throws if their deletion has begun.
+     *
+     * @param directory that of the change
      */
-    public void discardDrops(TableMetadata table) {
-        for (IcebergCollector catalog : listAllCatalogs()) {
-            for (Entry entry : catalog.store.listEntries()) {
-                GarbageRecord header = entry.header();
-                if (header.isDropOf(table)) {
-                    if (catalog.claims
-                            .findMissingClaim(header.layout().location(), Map.of())
-                            .isEmpty()) {
-                        UnknownVersions.addTombstone(catalog.storage, requireNonNull(header.metadataLocation()));
-                    }
-                    catalog.store.removeDropIntent(header.key());
-                    catalog.store.removeRecord(entry.location());
-                }
-            }
+    public void protectImportedFiles(String key, QualifiedName table, String directory, List<String> files) {
+        List<IcebergCollector> catalogs = listCatalogsWithRecords();
+        if (catalogs.isEmpty()) {
+            return;
         }
+        catalogs.getFirst().recorder.recordImport(key, table, directory, files);
+        ImportConflicts conflicts = new ImportConflicts(files);
+        catalogs.forEach(catalog -> conflicts.excludeDeletions(catalog.store));
+    }
+
+    public void releaseImportedFiles(String key) {
+        listCatalogsWithRecords().stream().findFirst().ifPresent(catalog -> catalog.store.removeRecords(key));
+    }
+
+    private List<IcebergCollector> listCatalogsWithRecords() {
+        return listAllCatalogs().stream()
+                .filter(catalog -> catalog.store.getWarehouse().root() != null)
+                .toList();
     }
 
     private List<IcebergCollector> listAllCatalogs() {
         return Stream.concat(Stream.of(this), otherCatalogs.get().stream()).toList();
-    }
-
-    /** The UUID finds the expired and orphan files that were recorded before a rename. */
-    private List<Entry> selectEntries(QualifiedName name) {
-        List<Entry> entries = store.listEntries().stream()
-                .filter(entry -> entry.header().cause().isGarbage())
-                .toList();
-        Set<String> uuids = Stream.concat(
-                        calls
-                                .call(
-                                        "load table " + name,
-                                        () -> metastore.get().findTable(name))
-                                .map(TableMetadata::uuid)
-                                .stream(),
-                        entries.stream()
-                                .map(Entry::header)
-                                .filter(header -> header.name().equals(name))
-                                .map(header -> header.layout().uuid()))
-                .filter(Objects::nonNull)
-                .collect(Collectors.toCollection(HashSet::new));
-        return entries.stream()
-                .filter(entry -> entry.header().name().equals(name)
-                        || (entry.header().metadataLocation() == null
-                                && uuids.contains(entry.header().layout().uuid())))
-                .toList();
     }
 
     /** Returns a statement's warning if the cluster has a claim that is bound to another database. */
@@ -240,69 +297,83 @@ public final class IcebergCollector implements GarbageCollector {
                 : claims.findMissingClaim(root, databaseIds);
     }
 
+    /** A round is repeated if its pass was canceled, or in a purge if it has removed a dropped table, which may have retained the rest. */
     private Report deleteGarbage(List<Entry> entries, boolean isPurge) {
-        Report report = new Report(new ArrayList<>(), new ArrayList<>());
+        Report report = new Report(new ArrayList<>(), new LinkedHashMap<>());
         Queue<Entry> remaining = new ArrayDeque<>(entries);
+        int canceledRoundCount = 0;
         while (!remaining.isEmpty()) {
-            batchLock.lock();
-            try {
-                deleteBatch(planBatch(remaining, isPurge, report), report);
-            } finally {
-                batchLock.unlock();
+            List<Entry> round = List.copyOf(remaining);
+            report.failures().clear();
+            while (!remaining.isEmpty()) {
+                batchLock.lock();
+                try {
+                    deleteBatch(planBatch(remaining, isPurge, report), isPurge, report);
+                } finally {
+                    batchLock.unlock();
+                }
+            }
+            boolean hasRemovedDrop = round.stream()
+                    .anyMatch(entry -> entry.header().metadataLocation() != null
+                            && !report.failures().containsKey(entry));
+            if ((isPurge && hasRemovedDrop)
+                    || (Iterables.any(report.failures().values(), DeletionPass.CanceledPassException.class::isInstance)
+                            && ++canceledRoundCount < MAX_CANCELED_ROUND_COUNT)) {
+                report.failures().keySet().removeIf(entry -> !store.hasFile(entry.location()));
+                remaining.addAll(report.failures().keySet());
             }
         }
+        report.failures().forEach(this::deferDeletion);
         report.warnings().forEach(warning -> LOG.warn("Catalog {}: {}", calls.catalog(), warning));
         return report;
     }
 
-    /** Takes records from {@code remaining}, and marks those whose files this cluster may delete. */
+    /** Takes records from {@code remaining}, and returns those whose files this cluster may delete. */
     private Map<Entry, DeletionPlan> planBatch(Queue<Entry> remaining, boolean isPurge, Report report) {
         Map<String, String> databaseId = readDatabaseId();
-        DeletionPlanner planner = new DeletionPlanner(storage, directory -> checkClaimed(directory, databaseId));
-        UnknownVersions unknownVersions = new UnknownVersions(
-                storage,
-                calls.callOnce("connect", metastore),
-                store.getWarehouse().holdsAllTables(),
-                Suppliers.memoize(this::listKnownVersions));
-        Set<String> owners =
-                claims.listAllOwners(requireNonNull(store.getWarehouse().root()));
+        Set<String> owners = claims.listAllOwners(store.getWarehouse().getRoot());
         Map<Entry, DeletionPlan> plans = new LinkedHashMap<>();
         long fileCount = 0;
         while (!remaining.isEmpty() && fileCount < BATCH_FILE_COUNT) {
             Entry entry = remaining.remove();
             GarbageRecord header = entry.header();
             try {
+                // The ledger also vouches for a cluster that shares the catalog and has no claim.
                 if (!isPurge
                         && !entry.isMarked()
-                        && header.cause() != Cause.DROP_INTENT
-                        && !isOfOwner(header, owners)) {
+                        && header.cause().isGarbage()
+                        && !owners.contains(header.cluster())
+                        && records.findOutcome(header.key()).isEmpty()) {
                     throw new DeferredDeletionException(
                             "a cluster without a claim has recorded them, which may use a copy of the catalog; call purge_garbage to delete them");
                 }
                 DeletionPlan plan = store.findRecord(entry.location())
-                        .map(planner::planDeletion)
+                        .map(
+                                new DeletionPlanner(storage, directory -> checkClaimed(entry, directory, databaseId))
+                                        ::planDeletion)
                         .orElse(DeletionPlan.EMPTY);
-                if (!plan.equals(DeletionPlan.EMPTY)) {
-                    checkClaimed(header, plan, databaseId);
-                    if (!store.isConfirmed(entry)) {
-                        calls.callOnce("compare versions", () -> unknownVersions.findVersion(entry, plan))
-                                .ifPresent(location -> {
-                                    throw new DeferredDeletionException(
-                                            "another catalog may use the version %s, which this cluster's catalogs lack; if none does, create the empty file %s"
-                                                    .formatted(
-                                                            location,
-                                                            entry.location() + GarbageStore.CONFIRMATION_SUFFIX));
-                                });
-                    }
-                }
-                store.markDeletion(entry);
+                checkClaimed(entry, plan, databaseId);
                 plans.put(entry, plan);
                 fileCount += 1 + plan.streamFiles().count();
             } catch (RuntimeException e) {
-                deferDeletion(entry, e, report);
+                report.failures().put(entry, e);
             }
         }
         return plans;
+    }
+
+    private void checkNoVersionIsUnknown(UnknownVersions versions, Entry entry, DeletionPlan plan) {
+        Confirmations confirmations = new Confirmations(store, entry);
+        if (!confirmations.isRecordConfirmed()) {
+            calls.callOnce(
+                            "compare versions",
+                            () -> versions.findVersion(entry, plan, confirmations::checkListingIsOptional))
+                    .ifPresent(location -> {
+                        throw new DeferredDeletionException(
+                                "another catalog may use the version %s, which this cluster's catalogs lack; if none does, create the empty file %s"
+                                        .formatted(location, confirmations.getRecordFile()));
+                    });
+        }
     }
 
     private UnknownVersions.KnownVersions listKnownVersions() {
@@ -322,170 +393,127 @@ public final class IcebergCollector implements GarbageCollector {
         return calls.callOnce("list its tables and views", () -> metastore.get().listRelations());
     }
 
-    private void checkClaimed(GarbageRecord record, DeletionPlan plan, Map<String, String> databaseIds) {
-        record.layout()
-                .listClaimedDirectories(plan.streamFiles())
-                .forEach(directory -> checkClaimed(directory, databaseIds));
+    private void checkClaimed(Entry entry, DeletionPlan plan, Map<String, String> databaseIds) {
+        if (!plan.equals(DeletionPlan.EMPTY)) {
+            entry.header()
+                    .layout()
+                    .listClaimedDirectories(plan.streamFiles())
+                    .forEach(directory -> checkClaimed(entry, directory, databaseIds));
+        }
     }
 
-    private void checkClaimed(String directory, Map<String, String> databaseIds) {
-        claims.findMissingClaim(directory, databaseIds).ifPresent(reason -> {
-            throw new DeferredDeletionException(reason);
-        });
+    private void checkClaimed(Entry entry, String directory, Map<String, String> databaseIds) {
+        claims.findMissingClaim(directory, databaseIds, new Confirmations(store, entry)::checkListingIsOptional)
+                .ifPresent(reason -> {
+                    throw new DeferredDeletionException(reason);
+                });
     }
 
-    private void deleteBatch(Map<Entry, DeletionPlan> plans, Report report) {
+    private void deleteBatch(Map<Entry, DeletionPlan> plans, boolean isPurge, Report report) {
         if (plans.isEmpty()) {
             return;
         }
-        List<ListedRelation> relations = new ArrayList<>();
-        Set<String> undroppedLocations = new HashSet<>();
-        Map<String, String> databaseIds = new HashMap<>();
-        CatalogReferences references;
-        try {
-            List<GarbageRecord> retained = listRetainedRelations();
-            retained.stream()
-                    .filter(record -> record.cause() == Cause.UNDROP_TABLE)
-                    .forEach(record -> undroppedLocations.add(record.layout().location()));
-            relations.addAll(listRelations(retained));
-            databaseIds.putAll(readDatabaseId());
+        try (DeletionPass pass = store.beginPass()) {
+            long maxEpochMillis = pass.readMaxEpochMillis();
+            CatalogReferences references =
+                    new CatalogReferences(plans.values().stream().flatMap(DeletionPlan::streamFiles));
+            List<Entry> retained = addReferences(references, maxEpochMillis);
+            Map<String, String> databaseIds = new HashMap<>(readDatabaseId());
             List<IcebergCollector> others = otherCatalogs.get();
             for (IcebergCollector other : others) {
-                relations.addAll(other.listRelations(other.listRetainedRelations()));
+                var _ = other.addReferences(references, maxEpochMillis);
                 databaseIds.putAll(other.readDatabaseId());
             }
-            references =
-                    new CatalogReferences(relations, plans.values().stream().flatMap(DeletionPlan::streamFiles));
             // A table that was unregistered before the listing of its catalog has protected its files by now.
             for (IcebergCollector catalog : Iterables.concat(List.of(this), others)) {
                 catalog.recorder.findProtectedFiles().ifPresent(references::addProtectedFiles);
             }
+            UnknownVersions versions = new UnknownVersions(
+                    storage,
+                    calls.callOnce("connect", metastore),
+                    store.getWarehouse().holdsAllTables(),
+                    Suppliers.memoize(this::listKnownVersions));
+            FileDeleter deleter = new FileDeleter(
+                    calls.catalog(),
+                    pass,
+                    references,
+                    plans.keySet().stream().map(Entry::location).collect(Collectors.toSet()));
+            plans.forEach((entry, plan) -> {
+                try {
+                    if (!isPurge && !entry.isDue(maxEpochMillis)) {
+                        throw new DeferredDeletionException("their retention has not ended by the storage's clock");
+                    }
+                    if (entry.header().cause().isGarbage()) {
+                        checkNoUndropIsInProgress(entry.header(), retained);
+                    }
+                    if (!databaseIds.isEmpty()) {
+                        checkClaimed(entry, plan, databaseIds);
+                    }
+                    report.warnings()
+                            .addAll(deleter.deleteUnusedFiles(
+                                    entry, plan, () -> checkNoVersionIsUnknown(versions, entry, plan)));
+                    if (entry.header().cause() == Cause.DROP_TABLE) {
+                        store.removeDropIntent(entry.header().key());
+                    }
+                    store.removeRecord(entry.location());
+                    references.removeRecord(entry.location());
+                } catch (RuntimeException e) {
+                    report.failures().put(entry, e);
+                }
+            });
         } catch (RuntimeException e) {
-            plans.keySet().forEach(entry -> deferDeletion(entry, e, report));
-            return;
+            plans.keySet().forEach(entry -> report.failures().put(entry, e));
         }
-        plans.forEach((entry, plan) -> {
-            try {
-                if (undroppedLocations.contains(entry.header().layout().location())) {
-                    throw new DeferredDeletionException("undrop_table is in progress");
-                }
-                if (!databaseIds.isEmpty() && !plan.equals(DeletionPlan.EMPTY)) {
-                    checkClaimed(entry.header(), plan, databaseIds);
-                }
-                // discardDrops may have removed the record since the plan.
-                if (entry.header().cause() != Cause.DROP_TABLE || store.hasFile(entry.location())) {
-                    report.warnings().addAll(deleteUnusedFiles(entry.header(), plan, references));
-                }
-                if (entry.header().cause() == Cause.DROP_TABLE) {
-                    store.removeDropIntent(entry.header().key());
-                }
-                store.removeRecord(entry.location());
-            } catch (RuntimeException e) {
-                deferDeletion(entry, e, report);
+    }
+
+    private void checkNoUndropIsInProgress(GarbageRecord garbage, List<Entry> retained) {
+        for (Entry entry : retained) {
+            if (entry.header().isUndropOf(garbage)) {
+                throw new DeferredDeletionException("undrop_table is in progress"
+                        + records.findPendingRequest(entry.header().key())
+                                .map(
+                                        ". Its request has no response. Once neither the server nor a proxy can hold it, delete %s"
+                                                ::formatted)
+                                .orElse(""));
             }
-        });
+        }
     }
 
-    /** Returns the dropped tables and views whose retention has not ended. A copy of the catalog cannot retain the owner's files. */
-    private List<GarbageRecord> listRetainedRelations() {
-        long now = System.currentTimeMillis();
-        Supplier<Set<String>> owners = Suppliers.memoize(
-                () -> claims.listAllOwners(requireNonNull(store.getWarehouse().root())));
-        List<Entry> entries = store.listEntries();
-        Set<String> recordedKeys = entries.stream()
-                .map(Entry::header)
-                .filter(header -> header.cause().isGarbage())
-                .map(GarbageRecord::key)
-                .collect(Collectors.toSet());
-        return entries.stream()
-                .filter(entry -> !entry.isDue(now) && entry.header().metadataLocation() != null)
-                .map(Entry::header)
-                .filter(header -> header.cause() != Cause.DROP_INTENT || !recordedKeys.contains(header.key()))
-                .filter(header -> header.cause() == Cause.UNDROP_TABLE || isOfOwner(header, owners.get()))
-                .toList();
+    /** Adds what this catalog refers to, and returns its retained records. */
+    private List<Entry> addReferences(CatalogReferences references, long maxEpochMillis) {
+        GarbageStore.Listing listing = records.completeRecords();
+        references.addRecords(listing);
+        List<Entry> retained = selectRetained(listing, maxEpochMillis);
+        retained.stream()
+                .filter(entry -> entry.header().cause() == Cause.IMPORT_FILES)
+                .forEach(entry -> store.findRecord(entry.location()).ifPresent(references::addImport));
+        references.addRelations(listRelations(retained, maxEpochMillis));
+        return retained;
     }
 
-    /** The ledger also vouches for a cluster that shares the catalog and has no claim. */
-    private boolean isOfOwner(GarbageRecord record, Set<String> owners) {
-        return owners.contains(record.cluster())
-                || calls.callOnce("read its ledger", () -> metastore.get().findOutcome(record.key()))
-                        .isPresent();
+    private List<Entry> selectRetained(GarbageStore.Listing listing, long maxEpochMillis) {
+        return records.selectRetained(listing, Math.min(store.getClock().readEpochMillis(), maxEpochMillis));
     }
 
     /** A table that is dropped during the catalog's listing is only in a later listing of the records. */
-    private List<ListedRelation> listRelations(List<GarbageRecord> retained) {
+    private List<ListedRelation> listRelations(List<Entry> retained, long maxEpochMillis) {
         FileIO io = new StorageFileIo(storage);
-        Supplier<List<RelationSummary>> reload =
-                () -> Lists.transform(listRelations(retained), ListedRelation::summary);
+        Supplier<List<ListedRelation>> reload =
+                () -> listRelations(selectRetained(store.listRecords(), maxEpochMillis), maxEpochMillis);
         List<ListedRelation> relations = new ArrayList<>();
-        listCatalog().forEach(summary -> relations.add(new ListedRelation(summary, false, reload, io)));
-        Stream.concat(retained.stream(), listRetainedRelations().stream())
+        listCatalog().forEach(summary -> relations.add(new ListedRelation(calls.catalog(), summary, null, reload, io)));
+        Stream.concat(retained.stream(), selectRetained(store.listRecords(), maxEpochMillis).stream())
                 .distinct()
-                .forEach(record -> relations.add(new ListedRelation(record.toSummary(), true, reload, io)));
+                .filter(entry -> entry.header().metadataLocation() != null)
+                .forEach(entry -> relations.add(
+                        new ListedRelation(calls.catalog(), entry.header().toSummary(), entry, reload, io)));
         return relations;
     }
 
-    /** Returns a warning about the files that are in use. */
-    private List<String> deleteUnusedFiles(GarbageRecord record, DeletionPlan plan, CatalogReferences references) {
-        OtherRelations others = new OtherRelations(storage, record.layout(), references, plan.foreignUuids());
-        if (record.metadataLocation() != null && others.includesSameTable()) {
-            if (!plan.equals(DeletionPlan.EMPTY)) {
-                UnknownVersions.addTombstone(storage, record.metadataLocation());
-            }
-            return GarbageRecorder.describeKeptFiles(
-                    plan.streamFiles().collect(Collectors.toSet()),
-                    "a catalog still has or retains that table or view");
-        }
-        String exclusiveDirectory = others.sharesDirectories() ? null : plan.ownedDirectory();
-        if (!plan.isComplete() && exclusiveDirectory == null) {
-            throw new DeferredDeletionException("the table's manifests cannot be read");
-        }
-        List<Set<String>> levels = new ArrayList<>(plan.levels());
-        if (exclusiveDirectory != null) {
-            levels.addFirst(plan.unreferencedFiles());
-        }
-        Set<String> files = new HashSet<>();
-        Map<String, Set<String>> protectedFilesByListDirectory = new TreeMap<>();
-        for (String file : Iterables.concat(levels)) {
-            references
-                    .findProtection(file)
-                    .map(directory -> protectedFilesByListDirectory.computeIfAbsent(directory, _ -> new HashSet<>()))
-                    .orElse(files)
-                    .add(file);
-        }
-        Set<String> used = others.selectUsed(files);
-        levels.forEach(
-                level -> storage.deleteFiles(List.copyOf(Sets.intersection(level, Sets.difference(files, used)))));
-        files.stream()
-                .filter(file -> IcebergLocations.findWriteKey(file).isPresent())
-                .map(IcebergLocations::getParent)
-                .distinct()
-                .forEach(storage::deleteEmptyDirectories);
-        if (exclusiveDirectory != null
-                && Listings.listIfPermitted(storage, exclusiveDirectory).isEmpty()) {
-            storage.deleteEmptyDirectories(exclusiveDirectory);
-        }
-        LOG.info(
-                "Deleted {} files of {}.{} after {}",
-                files.size() - used.size(),
-                calls.catalog(),
-                record.name(),
-                record.cause());
-        List<String> warnings = new ArrayList<>();
-        protectedFilesByListDirectory.forEach((directory, kept) -> warnings.addAll(GarbageRecorder.describeKeptFiles(
-                kept, "register_table or unregister_table has listed them in " + directory)));
-        // A file of another table was never an orphan.
-        if (record.cause() != Cause.REMOVE_ORPHAN_FILES) {
-            warnings.addAll(GarbageRecorder.describeKeptFiles(used, "another table refers to them"));
-        }
-        return warnings;
-    }
-
-    private void deferDeletion(Entry entry, RuntimeException cause, Report report) {
-        String reason = Objects.toString(cause.getMessage(), cause.toString());
-        long delayMillis = Math.min(store.getRetention().toMillis(), MAX_RETRY_DELAY.toMillis());
-        Deferral previous =
-                deferrals.put(entry.location(), new Deferral(reason, System.currentTimeMillis() + delayMillis));
+    private void deferDeletion(Entry entry, RuntimeException cause) {
+        String reason = getReason(cause);
+        Duration delay = Comparators.min(store.getRetention(), MAX_RETRY_DELAY);
+        Deferral previous = deferrals.put(entry.location(), new Deferral(reason, System.nanoTime() + delay.toNanos()));
         if (previous == null || !previous.reason().equals(reason)) {
             LOG.warn(
                     "The files of {}.{} stay for now, because {}",
@@ -493,6 +521,9 @@ public final class IcebergCollector implements GarbageCollector {
                     entry.header().name(),
                     reason);
         }
-        report.waitReasons().add(reason);
+    }
+
+    private static String getReason(RuntimeException cause) {
+        return Objects.toString(cause.getMessage(), cause.toString());
     }
 }

@@ -5,6 +5,7 @@ import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.StorageErrors;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Lists directories for a cluster whose credentials may cover only some of them. */
 final class Listings {
@@ -12,10 +13,17 @@ final class Listings {
 
     /** Like {@link FileStorage#listAllFiles}, but returns no files if the access is denied. */
     static Map<String, Instant> listIfPermitted(FileStorage storage, String directory) {
+        return listIfPermitted(storage, directory, _ -> {});
+    }
+
+    /** @param onDenial receives {@code directory} if the access is denied, and throws if the caller depends on its files */
+    static Map<String, Instant> listIfPermitted(FileStorage storage, String directory, Consumer<String> onDenial) {
         try {
             return storage.listAllFiles(directory);
         } catch (BobbinException e) {
-            if (e.getFailure().retryable() && !StorageErrors.isAccessDenied(e)) {
+            if (StorageErrors.isAccessDenied(e)) {
+                onDenial.accept(directory);
+            } else if (e.getFailure().retryable()) {
                 throw e;
             }
             return Map.of();

@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -43,22 +45,33 @@ final class OtherRelations {
     private final RelationLayout table;
     private final List<ListedRelation> neighbors = new ArrayList<>();
     private final Set<ListedRelation> importers = new LinkedHashSet<>();
+    private final List<ListedRelation> unreadableRelations = new ArrayList<>();
     private final Map<String, String> foreignUuids;
+    private final Confirmations confirmations;
 
     /**
      * @param foreignUuids by location, of the metadata files of other tables and views in the table's metadata directory
      */
     OtherRelations(
-            FileStorage storage, RelationLayout table, CatalogReferences references, Map<String, String> foreignUuids) {
+            FileStorage storage,
+            GarbageRecord record,
+            CatalogReferences references,
+            Map<String, String> foreignUuids,
+            Confirmations confirmations) {
         this.storage = storage;
         io = new StorageFileIo(storage);
-        this.table = table;
+        table = record.layout();
+        this.confirmations = confirmations;
         this.references = references;
         realLocations = references.getRealLocations();
         this.foreignUuids = foreignUuids;
         Set<String> uuids = new HashSet<>(foreignUuids.values());
         for (ListedRelation listed : references.getRelations()) {
             RelationSummary relation = listed.summary();
+            GarbageStore.Entry entry = listed.entry();
+            if (entry != null && entry.header().key().equals(record.key())) {
+                continue;
+            }
             if (relation.isUnavailable()
                     || hasSameUuid(relation)
                     || uuids.contains(relation.uuid())
@@ -66,13 +79,49 @@ final class OtherRelations {
                 neighbors.add(listed);
             } else if (relation.mayImportFiles()) {
                 importers.add(listed);
+            } else if (!relation.isReadable()
+                    && relation.kind() == record.toSummary().kind()) {
+                unreadableRelations.add(listed);
             }
         }
     }
 
-    /** Returns whether a catalog has the table itself, under any name. */
-    boolean includesSameTable() {
-        return neighbors.stream().map(ListedRelation::summary).anyMatch(this::hasSameUuid);
+    /**
+     * Returns the names under which a catalog has or retains the table itself, and whose drops' records take over its files.
+     *
+     * @throws DeferredDeletionException if only a change of unknown outcome refers to the table
+     */
+    List<ListedRelation> listSameTables() {
+        List<ListedRelation> tables = neighbors.stream()
+                .filter(listed -> hasSameUuid(listed.summary()))
+                .filter(listed -> !listed.isDropped()
+                        || references
+                                .findProtection(requireNonNull(listed.summary().metadataLocation()))
+                                .isEmpty())
+                .toList();
+        if (!tables.isEmpty()
+                && tables.stream()
+                        .map(ListedRelation::entry)
+                        .allMatch(entry ->
+                                entry != null && !entry.header().cause().isGarbage())) {
+            throw new DeferredDeletionException("a drop or an undrop of %s is in progress"
+                    .formatted(tables.getFirst().getFullName()));
+        }
+        return tables;
+    }
+
+    /** Throws if a catalog has the table with {@code gc.enabled=false}, which may have been set after the garbage was recorded. */
+    void checkAllowsDeletion() {
+        for (ListedRelation listed : neighbors) {
+            RelationSummary relation = listed.summary();
+            if (hasSameUuid(relation)
+                    && relation.mayImportFiles()
+                    && !listed.isDropped()
+                    && !IcebergLocations.allowsDeletion(
+                            MetadataFiles.readMetadata(listed.io(), requireNonNull(relation.metadataLocation())))) {
+                throw new DeferredDeletionException("the table %s has gc.enabled=false".formatted(relation.name()));
+            }
+        }
     }
 
     boolean sharesDirectories() {
@@ -86,7 +135,16 @@ final class OtherRelations {
      */
     Set<String> selectUsed(Collection<String> locations) {
         Set<String> used = new HashSet<>();
-        if (locations.isEmpty() || (!sharesDirectories() && importers.isEmpty())) {
+        if (locations.isEmpty()) {
+            return used;
+        }
+        unreadableRelations.forEach(relation -> checkIsUnrelated(relation, null));
+        for (String location : references.getDamagedRecords()) {
+            confirmations.checkConfirmed(
+                    IcebergLocations.getFileName(location),
+                    "the invalid record %s may be that of a dropped table which uses them".formatted(location));
+        }
+        if (!sharesDirectories() && importers.isEmpty()) {
             return used;
         }
         ListMultimap<String, String> candidates = Multimaps.index(locations, realLocations::resolveFile);
@@ -138,7 +196,7 @@ final class OtherRelations {
 
     /**
      * A file can be missing because the importer has expired it since the listing, so the catalog is read again. If the version is still
-     * current then, it is damaged. Such a table in other directories does not block every deletion in the catalog.
+     * current then, it is damaged, and only an operator can declare that its readable part has all references.
      */
     private void forEachFileOfImporter(ListedRelation listed, Consumer<String> consumer, int remainingReloadCount) {
         try {
@@ -148,27 +206,29 @@ final class OtherRelations {
                 throw e;
             }
             RelationSummary importer = listed.summary();
-            List<RelationSummary> versions = listed.catalog().get().stream()
-                    .filter(relation -> relation.isUnavailable()
-                            || (relation.isReadable() && Objects.equals(relation.uuid(), importer.uuid())))
-                    .toList();
-            for (RelationSummary version : versions) {
+            for (ListedRelation reloaded : listed.catalog().get()) {
+                RelationSummary version = reloaded.summary();
                 String location = version.metadataLocation();
                 if (version.isUnavailable()) {
                     throw createUnreadableError(version.name(), null);
+                } else if (!version.isReadable() && version.kind() == Kind.TABLE) {
+                    checkIsUnrelated(reloaded, null);
                 } else if (location != null && location.equals(importer.metadataLocation())) {
+                    checkIsUnrelated(reloaded, e.getCause());
                     MetadataFiles.findMetadata(listed.io(), location)
                             .flatMap(metadata ->
                                     MetadataFiles.readIfValid(() -> TableFiles.list(metadata, listed.io(), true)))
                             .ifPresent(files -> files.getLevels().forEach(level -> level.forEach(consumer)));
-                } else {
-                    forEachFileOfImporter(
-                            new ListedRelation(version, listed.isDropped(), listed.catalog(), listed.io()),
-                            consumer,
-                            remainingReloadCount - 1);
+                } else if (version.isReadable() && Objects.equals(version.uuid(), importer.uuid())) {
+                    forEachFileOfImporter(reloaded, consumer, remainingReloadCount - 1);
                 }
             }
         }
+    }
+
+    /** An unreadable table may have registered or imported any file. */
+    private void checkIsUnrelated(ListedRelation relation, @Nullable Throwable cause) {
+        confirmations.checkConfirmed(relation.getFullName(), describeUnreadable(relation.getFullName(), cause));
     }
 
     /** A table that this catalog does not list may be in another one, and any of its last versions may be current there. */
@@ -228,9 +288,11 @@ final class OtherRelations {
     }
 
     private static DeferredDeletionException createUnreadableError(Object relation, @Nullable RuntimeException cause) {
-        return new DeferredDeletionException(
-                "%s may use them, and its metadata cannot be read%s"
-                        .formatted(relation, cause == null ? "" : ": " + cause.getMessage()),
-                cause);
+        return new DeferredDeletionException(describeUnreadable(relation, cause), cause);
+    }
+
+    private static String describeUnreadable(Object relation, @Nullable Throwable cause) {
+        return "%s may use them, and its metadata cannot be read%s"
+                .formatted(relation, cause == null ? "" : ": " + cause.getMessage());
     }
 }

@@ -8,12 +8,14 @@ import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.spi.write.ClusterIdentity;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -77,8 +79,17 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
      * @param databaseIds the present ones of the catalogs whose bindings are checked
      */
     Optional<String> findMissingClaim(String directory, Map<String, String> databaseIds) {
+        return findMissingClaim(directory, databaseIds, _ -> {});
+    }
+
+    /** @param onDenial receives each unreadable directory that may have claims nearer than this cluster's */
+    Optional<String> findMissingClaim(String directory, Map<String, String> databaseIds, Consumer<String> onDenial) {
         String name = cluster.findName().orElse("");
-        Set<String> files = name.isEmpty() ? Set.of() : listNearestClaims(directory);
+        List<String> deniedDirectories = new ArrayList<>();
+        Set<String> files = name.isEmpty() ? Set.of() : listNearestClaims(directory, deniedDirectories::add);
+        if (files.contains(name)) {
+            deniedDirectories.forEach(onDenial);
+        }
         Optional<String> condition = files.contains(name)
                 ? Maps.difference(parseDatabaseIds(files, name), databaseIds).entriesDiffering().keySet().stream()
                         .findFirst()
@@ -100,8 +111,12 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
                 .collect(Collectors.toMap(parts -> parts.get(1), parts -> parts.get(2), String::concat));
     }
 
-    /** A directory behind a symbolic link belongs to the link's owner, unless its real path has claims. */
     private Set<String> listNearestClaims(String directory) {
+        return listNearestClaims(directory, _ -> {});
+    }
+
+    /** A directory behind a symbolic link belongs to the link's owner, unless its real path has claims. */
+    private Set<String> listNearestClaims(String directory, Consumer<String> onDenial) {
         Stream<String> paths = LocalStorage.findPath(directory).isPresent()
                 ? Stream.of(new RealLocations().resolveDirectory(directory), IcebergLocations.normalize(directory))
                         .distinct()
@@ -111,7 +126,7 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
             for (String path = start;
                     !path.isEmpty() && !path.endsWith(":/");
                     path = IcebergLocations.getParent(path)) {
-                Set<String> files = Listings.listIfPermitted(storage, path + "/" + DIRECTORY_NAME)
+                Set<String> files = Listings.listIfPermitted(storage, path + "/" + DIRECTORY_NAME, onDenial)
                         .keySet();
                 if (!files.isEmpty()) {
                     return files.stream().map(IcebergLocations::getFileName).collect(Collectors.toSet());

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -73,10 +74,10 @@ record UnknownVersions(FileStorage storage, Metastore metastore, boolean hasLog,
     }
 
     /** Returns the metadata file of an unknown version that {@code plan} would damage. */
-    Optional<String> findVersion(Entry entry, DeletionPlan plan) {
+    Optional<String> findVersion(Entry entry, DeletionPlan plan, Consumer<String> onDeniedListing) {
         GarbageRecord record = entry.header();
         MetadataDirectory directory = new MetadataDirectory(
-                storage, Listings.listIfPermitted(storage, record.layout().metadataDirectory()));
+                storage, Listings.listIfPermitted(storage, record.layout().metadataDirectory(), onDeniedListing));
         Stream<String> locations = record.cause() == Cause.DROP_VIEW
                 ? streamViewVersions(directory, requireNonNull(record.metadataLocation()))
                 : streamTableVersions(directory, entry, plan);

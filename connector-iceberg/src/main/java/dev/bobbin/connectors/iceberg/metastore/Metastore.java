@@ -93,6 +93,11 @@ public interface Metastore {
     /** Returns the ledger's entry for an idempotency key. */
     Optional<ChangeOutcome> findOutcome(String key);
 
+    /** Returns the marker file of a request of the change {@code key} that may still reach the catalog, and has no condition. */
+    default Optional<String> findPendingRequest(String key) {
+        return Optional.empty();
+    }
+
     /**
      * Does the slow part of an update, and returns its compare-and-swap.
      *

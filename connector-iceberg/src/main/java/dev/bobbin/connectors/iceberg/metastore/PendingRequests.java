@@ -47,6 +47,13 @@ public record PendingRequests(FileStorage storage, @Nullable String directory, S
         return directory + "/" + target.getPrefix() + computeDigest(state) + key + "-" + UUID.randomUUID();
     }
 
+    Optional<String> findMarker(String key) {
+        return Optional.ofNullable(directory).stream()
+                .flatMap(found -> storage.listAllFiles(found).keySet().stream())
+                .filter(marker -> IcebergLocations.getFileName(marker).contains("-" + key + "-"))
+                .findFirst();
+    }
+
     void addMarker(String marker) {
         new StorageFileIo(storage).createEmptyFileIfMissing(marker);
     }

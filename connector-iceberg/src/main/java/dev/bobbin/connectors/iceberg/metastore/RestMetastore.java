@@ -217,6 +217,11 @@ public final class RestMetastore implements Metastore {
     }
 
     @Override
+    public Optional<String> findPendingRequest(String key) {
+        return pendingRequests.findMarker(key);
+    }
+
+    @Override
     public Swap prepareSwap(String key, Update update, ChangeOutcome outcome, FileIO newFiles) {
         if (update instanceof Update.Move move) {
             RestMove requests = new RestMove(

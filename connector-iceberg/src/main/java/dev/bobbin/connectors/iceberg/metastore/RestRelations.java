@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.catalog.Namespace;
@@ -28,7 +29,8 @@ import org.apache.iceberg.rest.RESTSessionCatalog;
 record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext context, RestLoader loader) {
     private static final int MAX_PASS_COUNT = 3;
 
-    private record Entry(Kind kind, TableIdentifier identifier) {}
+    /** @param isListed false for the substitute of the tables or views that a namespace refuses to list */
+    private record Entry(Kind kind, TableIdentifier identifier, boolean isListed) {}
 
     /** A rename can hide a table from one pass, so a pass that shows signs of one is repeated. The result is their union. */
     List<RelationSummary> listRelations() {
@@ -55,10 +57,13 @@ record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext co
     }
 
     private Set<Entry> listEntries(Namespace parent) {
+        Set<Entry> entries = new LinkedHashSet<>();
+        Consumer<Kind> addUnlisted = kind -> entries.add(new Entry(kind, TableIdentifier.of(parent, "*"), false));
         List<Namespace> children = parent.isEmpty()
                 ? client.listNamespaces(context)
-                : listIfPermitted(() -> client.listNamespaces(context, parent));
-        Set<Entry> entries = new LinkedHashSet<>();
+                : listIfSupported(
+                        () -> client.listNamespaces(context, parent),
+                        () -> List.of(Kind.values()).forEach(addUnlisted));
         // A server without nested namespaces may ignore the parent.
         ParallelLoader.loadAll(
                         children.stream()
@@ -67,21 +72,27 @@ record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext co
                         this::listEntries)
                 .forEach(entries::addAll);
         if (!parent.isEmpty()) {
-            listIfPermitted(() -> client.listTables(context, parent))
-                    .forEach(table -> entries.add(new Entry(Kind.TABLE, table)));
-            listIfPermitted(() -> client.listViews(context, parent))
-                    .forEach(view -> entries.add(new Entry(Kind.VIEW, view)));
+            try {
+                client.listTables(context, parent).forEach(table -> entries.add(new Entry(Kind.TABLE, table, true)));
+            } catch (NoSuchNamespaceException _) {
+                // It was dropped after its parent's listing.
+            } catch (ForbiddenException | BadRequestException | UnsupportedOperationException _) {
+                addUnlisted.accept(Kind.TABLE);
+            }
+            listIfSupported(() -> client.listViews(context, parent), () -> addUnlisted.accept(Kind.VIEW))
+                    .forEach(view -> entries.add(new Entry(Kind.VIEW, view, true)));
         }
         return entries;
     }
 
-    private static <T> List<T> listIfPermitted(Supplier<List<T>> request) {
+    /** Views and nested namespaces are optional, and a server without them refuses the request as invalid. */
+    private static <T> List<T> listIfSupported(Supplier<List<T>> request, Runnable onDenial) {
         try {
             return request.get();
-        } catch (NoSuchNamespaceException
-                | ForbiddenException
-                | BadRequestException
-                | UnsupportedOperationException e) {
+        } catch (ForbiddenException _) {
+            onDenial.run();
+            return List.of();
+        } catch (NoSuchNamespaceException | BadRequestException | UnsupportedOperationException _) {
             return List.of();
         }
     }
@@ -89,6 +100,9 @@ record RestRelations(RESTSessionCatalog client, SessionCatalog.SessionContext co
     private Optional<RelationSummary> loadRelation(Entry entry) {
         TableIdentifier identifier = entry.identifier();
         QualifiedName name = new QualifiedName(identifier.namespace().toString(), identifier.name());
+        if (!entry.isListed()) {
+            return Optional.of(RelationSummary.ofUnreadable(name, entry.kind(), null, false));
+        }
         try {
             return RestMetastore.findObject(() -> entry.kind() == Kind.TABLE
                     ? RelationSummary.ofTable(

@@ -5,10 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
+import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.OtherEngineFileIo;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.catalog.CatalogOptions;
+import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
+import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
+import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
+import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
+import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
+import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.connectors.iceberg.metastore.PendingRequests;
+import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
+import dev.bobbin.connectors.iceberg.metastore.RestAccess;
+import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
+import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorCode;
@@ -17,17 +36,29 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.filesystem.OutageRetry;
+import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.View;
+import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -130,6 +161,85 @@ abstract class CatalogFixture {
                         () -> second.execute(second.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)))));
         first.catalog().cleanUp(drop.handle(), List.of(), false);
         return ((CommitResult.Rejected) result).cause();
+    }
+
+    /** @param callPattern matches the name of a storage method, followed by the list of its arguments */
+    Lakehouse connectWithFailures(String callPattern, String action, IOException cause) {
+        FileStorage storage = interceptStorage(call -> {
+            if (call.matches(callPattern)) {
+                throw FileStorage.createError(action, "file", cause);
+            }
+        });
+        return connectWith(
+                storage, new RetentionClock(InstantSource.system(), Ticker.systemTicker(), Duration.ZERO), () -> {});
+    }
+
+    /** @param beforeCall receives the name of each storage method, followed by the list of its arguments */
+    static FileStorage interceptStorage(Consumer<String> beforeCall) {
+        return Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            beforeCall.accept(method.getName() + Arrays.toString(arguments));
+            return invokeLocalStorage(method, arguments);
+        });
+    }
+
+    static Object invokeLocalStorage(Method method, Object[] arguments) throws Throwable {
+        try {
+            return method.invoke(new LocalStorage(), arguments);
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
+        }
+    }
+
+    /** @param afterListing runs when the collector has listed the catalog */
+    Lakehouse connectWith(FileStorage storage, RetentionClock clock, Runnable afterListing) {
+        GarbageStore store = new GarbageStore(
+                storage,
+                new Warehouse("location", warehouse.toString(), false),
+                type.equals("iceberg") ? "catalog-log" : "lake",
+                clock);
+        GarbageRecorder recorder =
+                new GarbageRecorder(storage, store, new StorageClaims(storage, () -> Optional.of(Lakehouse.OWNER)));
+        return new Lakehouse(new WritableIcebergCatalog(
+                new CatalogCalls("lake", List.of(), new OutageRetry(Duration.ZERO)),
+                () -> openMetastore(recorder),
+                recorder,
+                new FooterCache(),
+                new WarehouseIdentity("lake", "warehouse-id", null, warehouse, null, false),
+                MountChecks.NONE,
+                new CatalogOptions(false, false, false, Set.of()),
+                () -> {
+                    afterListing.run();
+                    return List.of();
+                }));
+    }
+
+    private Metastore openMetastore(GarbageRecorder recorder) {
+        StorageFileIo files = new StorageFileIo(new LocalStorage());
+        return switch (type) {
+            case "iceberg" ->
+                new PointerMetastore(
+                        new DirectoryPointerStore(warehouse),
+                        files,
+                        new Warehouse("location", warehouse.toString(), true));
+            case "iceberg-jdbc" ->
+                new PointerMetastore(
+                        new JdbcPointerStore("lake", "jdbc:sqlite:" + root.resolve("catalog.db"), Map.of()),
+                        files,
+                        new Warehouse("location", warehouse.toString(), false));
+            default ->
+                new RestMetastore(
+                        "lake",
+                        new RestAccess(
+                                Map.of("uri", server.getUri().toString(), "token", RestCatalogServer.TOKEN),
+                                null,
+                                null),
+                        files,
+                        new PendingRequests(
+                                new LocalStorage(),
+                                warehouse + "/" + PendingRequests.DIRECTORY_NAME + "/lake",
+                                "rest.request-location"),
+                        recorder::prepareDrop);
+        };
     }
 
     /** Rows alternate between two regions, and each day has two rows. */

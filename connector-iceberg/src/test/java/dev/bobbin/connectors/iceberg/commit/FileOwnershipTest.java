@@ -7,45 +7,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.google.common.reflect.Reflection;
-import dev.bobbin.connectors.iceberg.CatalogCalls;
+import com.google.common.base.Ticker;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.OtherEngineFileIo;
-import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
-import dev.bobbin.connectors.iceberg.catalog.CatalogOptions;
-import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
-import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
-import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
-import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
-import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
+import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
-import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
-import dev.bobbin.connectors.iceberg.metastore.Metastore;
-import dev.bobbin.connectors.iceberg.metastore.PendingRequests;
-import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
-import dev.bobbin.connectors.iceberg.metastore.RestAccess;
-import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
-import dev.bobbin.connectors.iceberg.metastore.Warehouse;
-import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
-import dev.bobbin.filesystem.OutageRetry;
-import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.ConnectorErrorCode;
-import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.testkit.TestPredicates;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,12 +36,10 @@ import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFiles;
@@ -213,16 +192,21 @@ class FileOwnershipTest extends CatalogFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void dropGoesWithoutAListingOnlyIfItIsDenied(boolean isDenied) throws IOException {
+    void dropGoesWithoutAListingOnlyIfItIsDeniedAndConfirmed(boolean isDenied) throws IOException {
         assumeTrue(type.equals("iceberg-jdbc"), "The collector is the same for all types");
         first.commit(first.prepareDrop("t"), LEADER);
 
-        connectWithFailures(
-                        "listAllFiles.*/(data|metadata)]",
-                        "list",
-                        isDenied ? new AccessDeniedException("directory") : new EOFException())
-                .collectGarbage();
+        Lakehouse node = connectWithFailures(
+                "listAllFiles.*/(data|metadata)]",
+                "list",
+                isDenied ? new AccessDeniedException("directory") : new EOFException());
+        node.collectGarbage();
 
+        assertThat(first.listGarbage()).hasSize(1);
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+
+        Files.createFile(Path.of(first.listGarbage().getFirst().recordLocation() + ".confirmed"));
+        node.collectGarbage();
         assertThat(first.listGarbage()).hasSize(isDenied ? 0 : 1);
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(isDenied ? 0 : 4);
     }
@@ -308,69 +292,11 @@ class FileOwnershipTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
-    /** @param callPattern matches the name of a storage method, followed by the list of its arguments */
-    private Lakehouse connectWithFailures(String callPattern, String action, IOException cause) {
-        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
-            if ((method.getName() + Arrays.toString(arguments)).matches(callPattern)) {
-                throw FileStorage.createError(action, "file", cause);
-            }
-            try {
-                return method.invoke(new LocalStorage(), arguments);
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
-        });
-        return connectWith(storage, () -> {});
-    }
-
-    /** @param afterListing runs when the collector has listed the catalog */
     private Lakehouse connectWith(FileStorage storage, Runnable afterListing) {
-        GarbageStore store = new GarbageStore(
+        return connectWith(
                 storage,
-                new Warehouse("location", warehouse.toString(), false),
-                type.equals("iceberg") ? "catalog-log" : "lake",
-                Duration.ZERO);
-        return new Lakehouse(new WritableIcebergCatalog(
-                new CatalogCalls("lake", List.of(), new OutageRetry(Duration.ZERO)),
-                this::openMetastore,
-                new GarbageRecorder(storage, store, new StorageClaims(storage, () -> Optional.of(Lakehouse.OWNER))),
-                new FooterCache(),
-                new WarehouseIdentity("lake", "warehouse-id", null, warehouse, null, false),
-                MountChecks.NONE,
-                new CatalogOptions(false, false, false, Set.of()),
-                () -> {
-                    afterListing.run();
-                    return List.of();
-                }));
-    }
-
-    private Metastore openMetastore() {
-        StorageFileIo files = new StorageFileIo(new LocalStorage());
-        return switch (type) {
-            case "iceberg" ->
-                new PointerMetastore(
-                        new DirectoryPointerStore(warehouse),
-                        files,
-                        new Warehouse("location", warehouse.toString(), true));
-            case "iceberg-jdbc" -> openJdbcMetastore();
-            default ->
-                new RestMetastore(
-                        "lake",
-                        new RestAccess(
-                                Map.of("uri", server.getUri().toString(), "token", RestCatalogServer.TOKEN),
-                                null,
-                                null),
-                        files,
-                        new PendingRequests(new LocalStorage(), null, "rest.request-location"),
-                        (_, _, _) -> {});
-        };
-    }
-
-    private Metastore openJdbcMetastore() {
-        return new PointerMetastore(
-                new JdbcPointerStore("lake", "jdbc:sqlite:" + root.resolve("catalog.db"), Map.of()),
-                new StorageFileIo(new LocalStorage()),
-                new Warehouse("location", warehouse.toString(), false));
+                new RetentionClock(InstantSource.system(), Ticker.systemTicker(), Duration.ZERO),
+                afterListing);
     }
 
     private void createImporter() {

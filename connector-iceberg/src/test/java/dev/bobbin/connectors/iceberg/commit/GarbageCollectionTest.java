@@ -358,6 +358,7 @@ class GarbageCollectionTest extends CatalogFixture {
                  "layout": {"uuid": "b", "location": "%1$s/u", "metadataDirectory": "%1$s/u/metadata",
                             "directories": ["%1$s/u/data"], "mayImportFiles": false},
                  "metadataLocation": null, "files": ["%2$s"]}""".formatted(warehouse, file));
+        Files.setLastModifiedTime(directory.resolve("a-b.garbage"), FileTime.fromMillis(1));
 
         lake.collectGarbage();
 

@@ -21,6 +21,8 @@ import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.iceberg.TableMetadataParser;
@@ -46,6 +48,9 @@ class RestInvalidMetadataTest extends CatalogFixture {
 
         assertRejected(() -> second.getTable("t"), ConnectorErrorCode.FILE_CORRUPT);
         second.execute(second.prepareDrop("u"));
+        assertThat(second.listGarbage()).singleElement().asString().contains("lake.s.t may use them");
+        Files.createFile(Path.of(second.listGarbage().getFirst().recordLocation() + ".confirmed"));
+        second.collectGarbage();
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 

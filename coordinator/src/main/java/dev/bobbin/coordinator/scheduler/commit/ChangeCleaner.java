@@ -61,7 +61,8 @@ public final class ChangeCleaner {
         long delayMillis =
                 query.getStages().isEmpty() ? 0 : context.getSettings().cleanUpDelayMillis();
         long remainingMillis = Math.min(delayMillis, outcome.epochMillis() + delayMillis - context.getEpochMillis());
-        return catalogs.cleanUp(Objects.requireNonNull(query.getChange()), outcome.result() != null)
+        return catalogs.cleanUp(
+                        Objects.requireNonNull(query.getChange()), outcome.result() != null, !query.hasUnknownOutcome())
                 .thenApply(_ -> remainingMillis);
     }
 

@@ -1,0 +1,41 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+
+/** The empty files by which an operator lets the deletion of one record's files proceed on incomplete evidence. */
+record Confirmations(GarbageStore store, GarbageStore.Entry entry) {
+    boolean isRecordConfirmed() {
+        return store.hasFile(getRecordFile());
+    }
+
+    String getRecordFile() {
+        return entry.location() + GarbageStore.CONFIRMATION_SUFFIX;
+    }
+
+    /**
+     * Throws unless the operator has confirmed the record, or {@code subject} for all records.
+     *
+     * @param subject names the missing evidence, such as an unreadable table
+     * @param reason completes "The files stay because"
+     */
+    void checkConfirmed(String subject, String reason) {
+        String subjectFile = "%s/%s/%s/%s"
+                .formatted(
+                        store.getWarehouse().getRoot(),
+                        GarbageStore.DIRECTORY_NAME,
+                        GarbageStore.CONFIRMATION_SUFFIX,
+                        URLEncoder.encode(subject, UTF_8));
+        if (!isRecordConfirmed() && !store.hasFile(subjectFile)) {
+            throw new DeferredDeletionException(
+                    "%s. Repair that or, if no table uses the files, create the empty file %s (for all garbage, %s)"
+                            .formatted(reason, getRecordFile(), subjectFile));
+        }
+    }
+
+    /** Precedes the use of an empty listing in place of a denied one. */
+    void checkListingIsOptional(String directory) {
+        checkConfirmed("denied-listings", "the access to list %s is denied".formatted(directory));
+    }
+}

@@ -1,0 +1,162 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
+import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.filesystem.FileStorage;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes those files of garbage records that one listing of the catalogs shows to be unused.
+ *
+ * @param batchLocations the records that the pass handles
+ */
+record FileDeleter(String catalog, DeletionPass pass, CatalogReferences references, Set<String> batchLocations) {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
+
+    /**
+     * Returns warnings about the files that are in use. The caller then removes the record.
+     *
+     * @param versionCheck throws if a catalog that the cluster lacks may use the files
+     * @throws DeferredDeletionException if the record must stay
+     */
+    List<String> deleteUnusedFiles(Entry entry, DeletionPlan plan, Runnable versionCheck) {
+        GarbageRecord record = entry.header();
+        GarbageStore store = pass.store();
+        FileStorage storage = store.getStorage();
+        if (plan.equals(DeletionPlan.EMPTY)) {
+            return record.cause() == Cause.DROP_TABLE ? discardEarlierGarbage(record) : List.of();
+        }
+        Confirmations confirmations = new Confirmations(store, entry);
+        OtherRelations others = new OtherRelations(storage, record, references, plan.foreignUuids(), confirmations);
+        String metadataLocation = record.metadataLocation();
+        if (metadataLocation == null) {
+            others.checkAllowsDeletion();
+            checkNoDropForbidsDeletion(record);
+        } else {
+            // The record of a version that was registered or unregistered would also stand for the files of its other
+            // owner.
+            Optional<String> reason =
+                    references.findProtection(metadataLocation).map(FileDeleter::describeProtection);
+            List<ListedRelation> sameTables = reason.isPresent() ? List.of() : others.listSameTables();
+            if (reason.isPresent() || !sameTables.isEmpty()) {
+                if (reason.isEmpty()) {
+                    versionCheck.run();
+                }
+                pass.checkNotCanceled();
+                UnknownVersions.addTombstone(storage, metadataLocation);
+                return reason.isEmpty() && sameTables.stream().allMatch(this::isInBatch)
+                        ? List.of()
+                        : GarbageRecorder.describeKeptFiles(
+                                plan.streamFiles().collect(Collectors.toSet()),
+                                reason.orElse("a catalog still has or retains that table or view"));
+            }
+        }
+        versionCheck.run();
+        return deleteFiles(entry, plan, others);
+    }
+
+    private boolean isInBatch(ListedRelation relation) {
+        Entry entry = relation.entry();
+        return entry != null && batchLocations.contains(entry.location());
+    }
+
+    /** A dropped table counts also after its retention, until its record has removed those of its earlier garbage. */
+    private void checkNoDropForbidsDeletion(GarbageRecord record) {
+        for (GarbageRecord drop : references.getDrops()) {
+            if (drop.hasSameTable(record) && forbidsDeletion(drop)) {
+                throw new DeferredDeletionException("the dropped table %s has gc.enabled=false".formatted(drop.name()));
+            }
+        }
+    }
+
+    private List<String> discardEarlierGarbage(GarbageRecord drop) {
+        if (!forbidsDeletion(drop)) {
+            return List.of();
+        }
+        for (Entry entry : pass.store().listEntries()) {
+            if (entry.header().cause().isGarbage()
+                    && entry.header().metadataLocation() == null
+                    && entry.header().hasSameTable(drop)) {
+                pass.checkNotCanceled();
+                pass.store().removeRecord(entry.location());
+            }
+        }
+        return List.of("Kept the files in %s, because the table's property gc.enabled is false"
+                .formatted(drop.layout().location()));
+    }
+
+    private boolean forbidsDeletion(GarbageRecord drop) {
+        return drop.layout().mayImportFiles()
+                && MetadataFiles.findMetadata(
+                                new StorageFileIo(pass.store().getStorage()), requireNonNull(drop.metadataLocation()))
+                        .filter(table -> !IcebergLocations.allowsDeletion(table))
+                        .isPresent();
+    }
+
+    private List<String> deleteFiles(Entry entry, DeletionPlan plan, OtherRelations others) {
+        GarbageRecord record = entry.header();
+        FileStorage storage = pass.store().getStorage();
+        String exclusiveDirectory = others.sharesDirectories() ? null : plan.ownedDirectory();
+        if (!plan.isComplete() && exclusiveDirectory == null) {
+            throw new DeferredDeletionException("the table's manifests cannot be read");
+        }
+        List<Set<String>> levels = new ArrayList<>(plan.levels());
+        if (exclusiveDirectory != null) {
+            levels.addFirst(plan.unreferencedFiles());
+        }
+        Set<String> files = new HashSet<>();
+        Map<String, Set<String>> protectedFilesByListDirectory = new TreeMap<>();
+        for (String file : Iterables.concat(levels)) {
+            references
+                    .findProtection(file)
+                    .map(directory -> protectedFilesByListDirectory.computeIfAbsent(directory, _ -> new HashSet<>()))
+                    .orElse(files)
+                    .add(file);
+        }
+        Set<String> used = others.selectUsed(files);
+        Set<String> unused = Sets.difference(files, used);
+        if (!unused.isEmpty()) {
+            references.checkNoneIsBeingImported(unused);
+            pass.beginDeletion(entry);
+            levels.forEach(level -> storage.deleteFiles(List.copyOf(Sets.intersection(level, unused))));
+        }
+        files.stream()
+                .filter(file -> IcebergLocations.findWriteKey(file).isPresent())
+                .map(IcebergLocations::getParent)
+                .distinct()
+                .forEach(storage::deleteEmptyDirectories);
+        if (exclusiveDirectory != null
+                && Listings.listIfPermitted(storage, exclusiveDirectory).isEmpty()) {
+            storage.deleteEmptyDirectories(exclusiveDirectory);
+        }
+        LOG.info("Deleted {} files of {}.{} after {}", unused.size(), catalog, record.name(), record.cause());
+        List<String> warnings = new ArrayList<>();
+        protectedFilesByListDirectory.forEach((directory, kept) ->
+                warnings.addAll(GarbageRecorder.describeKeptFiles(kept, describeProtection(directory))));
+        // A file of another table was never an orphan.
+        if (record.cause() != Cause.REMOVE_ORPHAN_FILES) {
+            warnings.addAll(GarbageRecorder.describeKeptFiles(used, "another table refers to them"));
+        }
+        return warnings;
+    }
+
+    private static String describeProtection(String listDirectory) {
+        return "register_table or unregister_table has listed them in " + listDirectory;
+    }
+}

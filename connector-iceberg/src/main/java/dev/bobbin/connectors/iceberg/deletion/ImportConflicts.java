@@ -1,0 +1,50 @@
+package dev.bobbin.connectors.iceberg.deletion;
+
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds the garbage that includes files which a statement is about to add to a table. */
+final class ImportConflicts {
+    private final RealLocations realLocations = new RealLocations();
+    private final Set<String> files;
+    private final Set<String> directories;
+
+    ImportConflicts(List<String> files) {
+        this.files = files.stream().map(realLocations::resolveFile).collect(Collectors.toSet());
+        directories = this.files.stream().map(IcebergLocations::getParent).collect(Collectors.toSet());
+    }
+
+    /** Follows the import's record. It cancels the passes that may have missed that record, and throws if a deletion has begun. */
+    void excludeDeletions(GarbageStore store) {
+        if (listCandidates(store).isEmpty()) {
+            return;
+        }
+        store.cancelPasses();
+        for (GarbageStore.Entry entry : listCandidates(store)) {
+            if (entry.isMarked()
+                    && store.findRecord(entry.location())
+                            .filter(record -> record.metadataLocation() != null
+                                    || record.files().stream()
+                                            .map(realLocations::resolveFile)
+                                            .anyMatch(files::contains))
+                            .isPresent()) {
+                throw new BobbinException(
+                        StandardErrorCode.TRANSACTION_CONFLICT,
+                        "The source's files are garbage, whose deletion has begun");
+            }
+        }
+    }
+
+    private List<GarbageStore.Entry> listCandidates(GarbageStore store) {
+        return store.listEntries().stream()
+                .filter(entry -> entry.header().cause().isGarbage()
+                        && entry.header().layout().directories().stream()
+                                .anyMatch(own -> directories.stream()
+                                        .anyMatch(directory -> realLocations.overlaps(own, directory))))
+                .toList();
+    }
+}

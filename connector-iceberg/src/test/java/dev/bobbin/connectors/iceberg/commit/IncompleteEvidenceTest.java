@@ -1,0 +1,175 @@
+package dev.bobbin.connectors.iceberg.commit;
+
+import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.RestCatalogServer;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.write.SaveMode;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.eclipse.jetty.http.HttpStatus;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The table {@code importer} of a second catalog has one file of the table {@code t}. The collector deletes only on complete evidence. */
+class IncompleteEvidenceTest extends CatalogFixture {
+    private final Map<String, String> peerProperties = new HashMap<>();
+    private Lakehouse lake;
+    private Lakehouse peer;
+    private Path sharedFile;
+
+    IncompleteEvidenceTest() {
+        super("iceberg");
+    }
+
+    @Test
+    void keepsAnImportAfterItsProcedureIsDisabled() throws IOException {
+        createImporter(false);
+        peerProperties.remove("iceberg.add-files-procedure.enabled");
+        connectCatalogs();
+        lake.execute(lake.prepareDrop("t"));
+
+        assertThat(lake.purgeGarbage("t")).singleElement().asString().contains("another table refers to them");
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).containsExactly(sharedFile);
+    }
+
+    @ParameterizedTest
+    @CsvSource({".metadata.json, true", ".metadata.json, false", ".avro, true", ".avro, false"})
+    void garbageWaitsForADamagedImporterUntilItIsConfirmed(String suffix, boolean confirmsRecord) throws IOException {
+        createImporter(false);
+        for (Path file : Lakehouse.listFiles(root.resolve("peer"), suffix)) {
+            Files.delete(file);
+        }
+        connectCatalogs();
+        lake.execute(lake.prepareDrop("t"));
+
+        assertPurgeWaits("peer.s.importer may use them");
+
+        new StorageFileIo(new LocalStorage())
+                .createEmptyFile(
+                        confirmsRecord
+                                ? lake.listGarbage().getFirst().recordLocation() + ".confirmed"
+                                : warehouse + "/.bobbin-garbage/.confirmed/peer.s.importer");
+        lake.purgeGarbage("t");
+        assertThat(sharedFile).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/tables/importer", "/namespaces/s/tables"})
+    void garbageWaitsForATableThatTheServerForbids(String forbiddenPath) throws IOException {
+        createImporter(true);
+        server.interceptReads(path -> path.endsWith(forbiddenPath) ? HttpStatus.FORBIDDEN_403 : 0);
+        lake.execute(lake.prepareDrop("t"));
+
+        assertPurgeWaits("may use them");
+    }
+
+    @Test
+    void aDroppedImporterOfAnUnclaimedRestCatalogKeepsItsFiles() throws IOException {
+        createImporter(true);
+        peer.execute(peer.prepareDrop("importer"));
+        lake.execute(lake.prepareDrop("t"));
+
+        assertPurgeWaits("the dropped table s.importer");
+
+        peer.execute(peer.prepareUndrop("importer"));
+        assertThat(peer.readRows("importer")).hasSize(1);
+    }
+
+    @Test
+    void garbageWaitsForAnInvalidRecord() throws IOException {
+        createImporter(false);
+        peer.execute(peer.prepareDrop("importer"));
+        for (Path record : Lakehouse.listFiles(root.resolve("peer"), ".garbage")) {
+            Files.writeString(record, "{");
+        }
+        connectCatalogs();
+        lake.execute(lake.prepareDrop("t"));
+
+        assertPurgeWaits("the invalid record");
+    }
+
+    @Test
+    void garbageWaitsWhileANearerClaimIsUnreadable() throws IOException {
+        Lakehouse.claimDirectory("other-1", warehouse.resolve("s"));
+        first.commit(first.prepareDrop("t"), LEADER);
+
+        connectWithFailures("listAllFiles.*/s/.bobbin-claims]", "list", new AccessDeniedException("directory"))
+                .collectGarbage();
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    @Test
+    void aPurgeFailsIfTheDroppedMetadataFileIsInvalid() throws IOException {
+        Path metadataFile = Path.of(getMetadata("t").metadataFileLocation());
+        first.commit(first.prepareDrop("t"), LEADER);
+        Files.writeString(metadataFile, "{");
+
+        assertThatThrownBy(() -> first.purgeGarbage("t")).hasMessageContaining(metadataFile + " is invalid");
+    }
+
+    @Test
+    void keepsExpiredFilesOnceTheirTableForbidsDeletion() throws IOException {
+        properties.put("iceberg.allowed-extra-properties", "gc.enabled");
+        Lakehouse node = Lakehouse.connect(properties);
+        node.execute(node.prepareDelete("t", Expression.TRUE));
+        node.commit(prepareFullExpiry("t"), LEADER);
+        node.execute(node.prepareGcEnabled("t", false));
+
+        assertThatThrownBy(() -> node.purgeGarbage("t")).hasMessageContaining("gc.enabled=false");
+        node.commit(node.prepareDrop("t"), LEADER);
+        assertThat(node.purgeGarbage("t")).singleElement().asString().contains("gc.enabled is false");
+
+        node.collectGarbage();
+        assertThat(node.listGarbage()).isEmpty();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    private void assertPurgeWaits(String expectedReason) {
+        assertThatThrownBy(() -> lake.purgeGarbage("t")).hasMessageContaining(expectedReason);
+        assertThat(sharedFile).exists();
+    }
+
+    private void createImporter(boolean isInRestCatalog) throws IOException {
+        Path location = Files.createDirectory(root.resolve("peer"));
+        properties.put("garbage-retention", "7d");
+        peerProperties.putAll(properties);
+        peerProperties.putAll(Map.of("location", location.toString(), "iceberg.add-files-procedure.enabled", "true"));
+        if (isInRestCatalog) {
+            try {
+                server = new RestCatalogServer(root.resolve("peer.db"), location);
+            } catch (Exception e) {
+                throw new IOException(e);
+            }
+            peerProperties.putAll(Map.of(
+                    "type", "iceberg-rest", "uri", server.getUri().toString(), "rest.token", RestCatalogServer.TOKEN));
+        }
+        connectCatalogs();
+        sharedFile = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
+        peer.createSchema("s");
+        peer.execute(peer.prepareCreate("importer", Lakehouse.defineTable(COLUMNS), SaveMode.FAIL, List.of()));
+        peer.execute(peer.prepareCall(
+                "add_files", "importer", Map.of("location", sharedFile.toString(), "format", "PARQUET")));
+    }
+
+    private void connectCatalogs() {
+        Catalogs catalogs = Lakehouse.loadCatalogs(Lakehouse.OWNER, Map.of("lake", properties, "peer", peerProperties));
+        lake = new Lakehouse(catalogs.getWritableCatalog("lake"));
+        peer = new Lakehouse(catalogs.getWritableCatalog("peer"));
+    }
+}
