@@ -10,18 +10,29 @@ import dev.bobbin.plan.node.JoinType;
 import dev.bobbin.plan.node.Materialize;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Project;
+import dev.bobbin.plan.node.Union;
 import dev.bobbin.plan.stage.StageOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the union branches that pair failing rows from costing more than the search for those rows. The failing rows are saved before
  * the rest of their branch runs, and normally there are none. See journal/deferred-errors.md.
  */
 record ErrorBranches(Distributor distributor, StepBuilder step) {
+    /** Returns the indexes of the branches that the pipeline of {@code union} runs. It omits the empty ones, unless all are empty. */
+    List<Integer> listRemainingBranches(Union union) {
+        List<Integer> all = IntStream.range(0, union.inputs().size()).boxed().toList();
+        List<Integer> remaining = all.stream()
+                .filter(index -> !isEmpty(union.inputs().get(index)))
+                .toList();
+        return remaining.isEmpty() ? all : remaining;
+    }
+
     /** Returns whether {@code node} has no rows because a saved stage has none. */
-    boolean isEmpty(PlanNode node) {
+    private boolean isEmpty(PlanNode node) {
         return node instanceof ExchangeRead read
                 ? step.getSizes().getRowCount(read.stageId()) == 0
                 : listRequiredInputs(node).stream().anyMatch(this::isEmpty);

@@ -1,5 +1,8 @@
 package dev.bobbin.planner.adaptive;
 
+import static com.google.common.base.Verify.verify;
+
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ExchangeRead;
@@ -107,7 +110,7 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
                     new TaskSource.Splits(source.inputId(), splits),
                     Partitioning.NONE,
                     limited.estimate()));
-            return new Deferred(limit.withInput(appendRounds(rounds, round, skipSplits(unread, splitCount))));
+            return new Deferred(limit.withInput(appendRounds(rounds, round, skipSplits(unread, source, splitCount))));
         }
         return new Deferred(limit.withInput(appendRounds(rounds, step.addGatheredStage(limited))));
     }
@@ -147,13 +150,20 @@ record OrderDistributor(Distributor distributor, StepBuilder step) {
         return inputs.size() == 1 ? inputs.getFirst() : new Union(inputs);
     }
 
-    /** Omits splits from the scan that drives a pipeline, which is its leftmost leaf. */
-    private PlanNode skipSplits(PlanNode node, int splitCount) {
+    /** Omits splits from the scan that drives a pipeline, which is its leftmost leaf outside the empty branches of unions. */
+    private PlanNode skipSplits(PlanNode node, TaskSource.Splits source, int splitCount) {
         if (node instanceof TableScan scan) {
+            verify(
+                    step.getSplits(scan).equals(source.splits()),
+                    "The scan of %s does not drive the limit's pipeline",
+                    scan.table());
             return step.skipSplits(scan, splitCount);
         }
         List<PlanNode> inputs = new ArrayList<>(node.getInputs());
-        inputs.set(0, skipSplits(inputs.getFirst(), splitCount));
+        int index = node instanceof Union union
+                ? Iterables.getOnlyElement(new ErrorBranches(distributor, step).listRemainingBranches(union))
+                : 0;
+        inputs.set(index, skipSplits(inputs.get(index), source, splitCount));
         return node.withInputs(inputs);
     }
 }

@@ -8,6 +8,7 @@ import dev.bobbin.plan.node.SharedRead;
 import dev.bobbin.plan.node.Union;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.planner.logical.Columns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,10 +21,8 @@ record UnionDistributor(Distributor distributor, StepBuilder step, Union union) 
         List<PushedFilter> optionalFilters =
                 filters.stream().filter(PushedFilter::optional).toList();
         ErrorBranches errorBranches = new ErrorBranches(distributor, step);
-        List<PlanNode> remaining = union.inputs().stream()
-                .filter(input -> !errorBranches.isEmpty(input))
-                .toList();
-        if (!remaining.isEmpty() && remaining.size() < union.inputs().size()) {
+        List<PlanNode> remaining = Columns.selectByIndex(union.inputs(), errorBranches.listRemainingBranches(union));
+        if (remaining.size() < union.inputs().size()) {
             return distributor.distribute(
                     remaining.size() == 1 ? remaining.getFirst() : new Union(remaining), optionalFilters);
         }
