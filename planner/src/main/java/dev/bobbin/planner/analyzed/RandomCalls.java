@@ -24,6 +24,11 @@ public final class RandomCalls {
         return new RandomCalls(subqueries).searchExpression(expression);
     }
 
+    /** Returns whether {@code expression}, which has no sub-queries, has such a call. */
+    public static boolean containsRandomCall(Expression expression) {
+        return CallProperties.containsCall(expression, RandomCalls::isRandomCall);
+    }
+
     public static boolean isRandomCall(Call call) {
         return FunctionRegistry.hasProperty(call.name(), FunctionProperty.NONDETERMINISTIC)
                 && !FunctionRegistry.hasProperty(call.name(), FunctionProperty.FAILS_EXPLICITLY);

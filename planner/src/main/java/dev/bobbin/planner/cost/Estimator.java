@@ -14,6 +14,7 @@ import dev.bobbin.planner.logical.ExpandNode;
 import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
@@ -124,7 +125,7 @@ public final class Estimator {
             case ValuesNode values ->
                 addUnknownColumns(values, values.outputs(), values.rows().size());
             case FilterNode filter -> estimateFilter(filter);
-            case BarrierNode barrier -> estimate(barrier.input());
+            case BarrierNode _, MaterializeNode _ -> estimate(node.getInputs().getFirst());
             case ComputeNode compute -> {
                 NodeEstimate input = estimate(compute.input());
                 yield new NodeEstimate(input.getRowCount(), column -> input.estimate(compute.getDefinition(column)));

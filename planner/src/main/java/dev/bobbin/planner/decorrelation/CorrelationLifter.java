@@ -24,6 +24,7 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
@@ -96,7 +97,8 @@ final class CorrelationLifter {
         }
         return switch (node) {
             case FilterNode filter -> addConjuncts(lift(filter.input()), filter.conjuncts());
-            case ComputeNode _, ExpandNode _, UnnestNode _, BarrierNode _ -> liftRowOperator((SingleInputNode) node);
+            case ComputeNode _, ExpandNode _, UnnestNode _, BarrierNode _, MaterializeNode _ ->
+                liftRowOperator((SingleInputNode) node);
             case AggregateNode aggregate -> liftAggregate(aggregate, correlation);
             case WindowNode window -> {
                 Grouped input = group(lift(window.input()));

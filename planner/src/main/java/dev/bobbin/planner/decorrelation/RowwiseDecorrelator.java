@@ -27,6 +27,7 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.OrderKey;
 import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.ScanNode;
@@ -106,6 +107,8 @@ final class RowwiseDecorrelator {
             case JoinNode join when join.kind() == JoinKind.FULL -> evaluateUnion(outer, splitFullJoin(join));
             case JoinNode join -> joinRight(evaluateNode(outer, join.left()), join);
             case UnionNode union -> evaluateUnion(outer, union);
+            case MaterializeNode _ ->
+                throw new IllegalStateException("Errors were deferred before decorrelation: " + node);
             case BarrierNode _ -> throw new IllegalStateException("A view has outer references: " + node);
             case ScanNode _, SharedNode _, ValuesNode _ ->
                 throw new IllegalStateException("A leaf has outer references: " + node);

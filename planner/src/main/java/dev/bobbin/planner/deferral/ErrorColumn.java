@@ -8,6 +8,7 @@ import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.planner.analyzed.RandomCalls;
 import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.Speculation;
@@ -18,8 +19,14 @@ import java.util.List;
  * A column that holds an encoded error, and is null in the rows that have none.
  *
  * @param undefinedIds the columns that have an arbitrary value in a row with the error, so that no condition on them may drop it
+ * @param invalidatesOtherRows whether a row with the error can stand for other rows, which have no error but are wrong, such as a row that
+ *     a semi join has matched by a failing condition. No result may use those unless every row has been checked.
  */
-record ErrorColumn(ColumnReference column, BitSet undefinedIds, Speculation speculation) {
+record ErrorColumn(ColumnReference column, BitSet undefinedIds, Speculation speculation, boolean invalidatesOtherRows) {
+    ErrorColumn(ColumnReference column, BitSet undefinedIds, Speculation speculation) {
+        this(column, undefinedIds, speculation, false);
+    }
+
     static Expression catchErrors(Expression expression) {
         return new Call(Operators.CATCH, List.of(expression), expression.type());
     }
@@ -51,8 +58,10 @@ record ErrorColumn(ColumnReference column, BitSet undefinedIds, Speculation spec
         return new Call(Operators.RAISE, List.of(error), SimpleType.BOOLEAN);
     }
 
+    /** A random call must not drop a row with the error and keep a row that it invalidates, so it counts as undefined. */
     boolean affectsAny(List<? extends Expression> expressions) {
-        return undefinedIds.intersects(Columns.getIds(expressions));
+        return undefinedIds.intersects(Columns.getIds(expressions))
+                || (invalidatesOtherRows && expressions.stream().anyMatch(RandomCalls::containsRandomCall));
     }
 
     boolean isChecked() {
@@ -60,6 +69,10 @@ record ErrorColumn(ColumnReference column, BitSet undefinedIds, Speculation spec
     }
 
     ErrorColumn addUndefinedIds(BitSet ids) {
-        return new ErrorColumn(column, Columns.union(undefinedIds, ids), speculation);
+        return new ErrorColumn(column, Columns.union(undefinedIds, ids), speculation, invalidatesOtherRows);
+    }
+
+    ErrorColumn invalidateOtherRows() {
+        return new ErrorColumn(column, undefinedIds, speculation, true);
     }
 }

@@ -26,6 +26,7 @@ import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
@@ -59,6 +60,9 @@ public final class ErrorDeferral {
     /** Those of the node that {@link #rewrite} enters next. */
     private TestedColumns testedColumns = TestedColumns.NONE;
 
+    /** Whether the operators above the node that {@link #rewrite} enters next may read only some of its rows. */
+    private boolean mayStopEarly;
+
     public ErrorDeferral(ColumnAllocator allocator, Estimator estimator, Evaluator evaluator) {
         this.allocator = allocator;
         this.estimator = estimator;
@@ -75,6 +79,8 @@ public final class ErrorDeferral {
         TestedColumns enclosing = testedColumns;
         TestedColumns testedOutputs = enclosing.restrictToScope(scope);
         testedColumns = testedOutputs.enterNode(node);
+        boolean readerMayStopEarly = mayStopEarly;
+        mayStopEarly = maySkipInputRows(node, readerMayStopEarly);
         PendingRows rows = switch (node) {
             case ScanNode _, SharedNode _, ValuesNode _ -> new PendingRows(node);
             case FilterNode filter -> {
@@ -83,7 +89,7 @@ public final class ErrorDeferral {
                         filter.conjuncts(), scope, conjuncts -> FilterNode.create(input.node(), conjuncts));
             }
             case ComputeNode compute -> rewriteCompute(compute, scope);
-            case BarrierNode barrier -> passRows(barrier, DeferralScope.NONE);
+            case BarrierNode _, MaterializeNode _ -> passRows((SingleInputNode) node, DeferralScope.NONE);
             case SortLimitNode limit -> passRows(limit, limit.dropsRows() ? DeferralScope.NONE : scope);
             case ExpandNode expand -> rewriteExpand(expand, scope);
             case UnnestNode unnest -> rewriteUnnest(unnest, scope);
@@ -105,10 +111,23 @@ public final class ErrorDeferral {
                                         window.functions(),
                                         Lists.transform(added, WindowInvocation::createOverPartition))));
             case UnionNode union -> rewriteUnion(union, scope);
-            case JoinNode join -> rewriteJoin(join, scope, testedOutputs);
+            case JoinNode join -> rewriteJoin(join, scope, testedOutputs, readerMayStopEarly);
         };
         testedColumns = enclosing;
-        return rows.raiseErrors(scope);
+        mayStopEarly = readerMayStopEarly;
+        return rows.raiseErrors(scope, readerMayStopEarly);
+    }
+
+    /** A join can skip rows by a runtime filter, after a first match, or if its other input is empty. */
+    private static boolean maySkipInputRows(LogicalNode node, boolean readerMayStopEarly) {
+        return switch (node) {
+            case SortLimitNode limit -> limit.keys().isEmpty();
+            case AggregateNode aggregate ->
+                readerMayStopEarly && !aggregate.keys().isEmpty();
+            case FilterNode _, ComputeNode _, ExpandNode _, UnnestNode _, WindowNode _, UnionNode _, BarrierNode _ ->
+                readerMayStopEarly;
+            default -> true;
+        };
     }
 
     private PendingRows passRows(SingleInputNode node, DeferralScope scope) {
@@ -177,14 +196,18 @@ public final class ErrorDeferral {
             calls.add(new Aggregation(least, AggregateNames.MIN, List.of(error.column())));
             BitSet resultIds =
                     Columns.subtract(node.getOutputIds(), node.input().getOutputIds());
-            errors.add(new ErrorColumn(least, Columns.union(error.undefinedIds(), resultIds), error.speculation()));
+            errors.add(new ErrorColumn(
+                    least,
+                    Columns.union(error.undefinedIds(), resultIds),
+                    error.speculation(),
+                    error.invalidatesOtherRows()));
         }
         return new PendingRows(addCalls.apply(calls).withInput(input.node()), List.of(), errors);
     }
 
     /** The branches share one column for the errors that leave the same outputs undefined. */
     private PendingRows rewriteUnion(UnionNode union, DeferralScope scope) {
-        record Kind(BitSet undefinedIds, Speculation speculation) {}
+        record Kind(BitSet undefinedIds, Speculation speculation, boolean invalidatesOtherRows) {}
         Map<Kind, ErrorColumn> errors = new LinkedHashMap<>();
         List<LogicalNode> inputs = new ArrayList<>();
         List<Map<ErrorColumn, Expression>> sourcesByBranch = new ArrayList<>();
@@ -198,9 +221,15 @@ public final class ErrorDeferral {
             Map<ErrorColumn, Expression> sources = new HashMap<>();
             for (ErrorColumn error : rows.errors()) {
                 ErrorColumn output = errors.computeIfAbsent(
-                        new Kind(Columns.intersect(error.undefinedIds(), union.getOutputIds()), error.speculation()),
+                        new Kind(
+                                Columns.intersect(error.undefinedIds(), union.getOutputIds()),
+                                error.speculation(),
+                                error.invalidatesOtherRows()),
                         kind -> new ErrorColumn(
-                                allocator.allocate(VarcharType.VARCHAR), kind.undefinedIds(), kind.speculation()));
+                                allocator.allocate(VarcharType.VARCHAR),
+                                kind.undefinedIds(),
+                                kind.speculation(),
+                                kind.invalidatesOtherRows()));
                 sources.merge(output, error.column(), Calls::coalesce);
             }
             inputs.add(rows.node());
@@ -222,7 +251,8 @@ public final class ErrorDeferral {
                 added);
     }
 
-    private PendingRows rewriteJoin(JoinNode original, DeferralScope scope, TestedColumns testedOutputs) {
+    private PendingRows rewriteJoin(
+            JoinNode original, DeferralScope scope, TestedColumns testedOutputs, boolean readerMayStopEarly) {
         JoinNode join = SpatialDeferral.separateErrors(computeMarkOperand(original), scope, allocator);
         DeferralScope leftScope = switch (join.kind()) {
             case INNER, SEMI, ANTI -> DeferralScope.ALL;
@@ -241,6 +271,7 @@ public final class ErrorDeferral {
                         join.kind() == JoinKind.INNER ? right : right.storeErrors(allocator),
                         scope,
                         testedOutputs,
+                        readerMayStopEarly,
                         allocator,
                         estimator)
                 .build();

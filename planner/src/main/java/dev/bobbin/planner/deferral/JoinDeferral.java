@@ -7,6 +7,7 @@ import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.planner.analyzed.RandomCalls;
 import dev.bobbin.planner.cost.Estimator;
 import dev.bobbin.planner.logical.AggregateNames;
 import dev.bobbin.planner.logical.AggregateNode;
@@ -25,6 +26,7 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.Reproducibility;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
@@ -48,7 +50,8 @@ import java.util.function.Predicate;
  * <p>A row whose hash key fails or is undefined may match any row of the other input, which a hash join cannot find. Either an
  * outer join preserves that row, or a second join, whose input is normally empty, pairs it by the other conjuncts. Such a
  * join also returns the errors of pairs that a semi join does not return. It may repeat a row, but only one with an error,
- * and pairs only {@link TestedColumns representatives}.
+ * and pairs only {@link TestedColumns representatives}. Unless the join is inner, the hash join may have returned a wrong row for such a
+ * pair, so that error {@link ErrorColumn#invalidatesOtherRows invalidates other rows}.
  */
 final class JoinDeferral {
     /** Each second join copies both inputs, so a series of them would grow exponentially. */
@@ -64,6 +67,7 @@ final class JoinDeferral {
     private final DeferralScope conditionScope;
 
     private final TestedColumns testedOutputs;
+    private final boolean readerMayStopEarly;
     private final ColumnAllocator allocator;
     private final Estimator estimator;
     private final List<Expression> keys = new ArrayList<>();
@@ -81,6 +85,7 @@ final class JoinDeferral {
             PendingRows right,
             DeferralScope scope,
             TestedColumns testedOutputs,
+            boolean readerMayStopEarly,
             ColumnAllocator allocator,
             Estimator estimator) {
         this.join = join;
@@ -90,6 +95,7 @@ final class JoinDeferral {
         this.scope = kind == JoinKind.INNER || canCopyInputs() ? scope : DeferralScope.NONE;
         this.conditionScope = kind == JoinKind.INNER ? scope : this.scope.enterBlock();
         this.testedOutputs = testedOutputs;
+        this.readerMayStopEarly = readerMayStopEarly;
         this.allocator = allocator;
         this.estimator = estimator;
     }
@@ -100,8 +106,14 @@ final class JoinDeferral {
         }
         chooseKeys();
         if (kind != JoinKind.INNER && !canCopyInputs()) {
-            left = left.findErrors(listHashedExpressions()).isEmpty() ? left : left.raiseErrors(DeferralScope.NONE);
-            right = right.findErrors(listHashedExpressions()).isEmpty() ? right : right.raiseErrors(DeferralScope.NONE);
+            left = left.findErrors(listHashedExpressions()).isEmpty()
+                    ? left
+                    : left.raiseErrors(DeferralScope.NONE, true);
+            if (!right.findErrors(listHashedExpressions()).isEmpty()
+                    || (!kind.hasRightColumns()
+                            && right.errors().stream().anyMatch(ErrorColumn::invalidatesOtherRows))) {
+                right = right.raiseErrors(DeferralScope.NONE, true);
+            }
         }
         boolean hasOtherCondition = keys.size() > 1 || residual.stream().anyMatch(this::readsBothInputs);
         if ((hasOtherCondition && (kind == JoinKind.INNER || canCopyInputs()))
@@ -295,11 +307,14 @@ final class JoinDeferral {
         };
     }
 
-    /** The join returns no right columns. If it finds every pair and nothing above drops one, it raises their errors itself. */
+    /**
+     * The join returns no right columns. If it finds every pair and nothing above drops one, it raises their errors itself. It stops at
+     * a first match, however, so that must not be a row that another row's error invalidates.
+     */
     private void addRightErrors() {
         boolean findsAllPairs = right.findErrors(listHashedExpressions()).isEmpty();
         for (ErrorColumn error : right.errors()) {
-            if (scope == DeferralScope.NONE && findsAllPairs && error.isChecked()) {
+            if (scope == DeferralScope.NONE && findsAllPairs && error.isChecked() && !error.invalidatesOtherRows()) {
                 residual.add(ErrorColumn.createCheck(error.column()));
             } else if (!pairErrors.contains(error)) {
                 pairErrors.add(error);
@@ -372,7 +387,7 @@ final class JoinDeferral {
         if (!deferred.isEmpty()) {
             sources.add(ErrorColumn.getErrorOfConjuncts(deferred));
             pairs.add(new FilterNode(
-                    joinPairs(left.node(), right.node(), keys, residual),
+                    joinPairs(left.node(), right.node(), removeRandomConjuncts(keys), removeRandomConjuncts(residual)),
                     List.of(Calls.not(Calls.isNull(sources.getLast())))));
         }
         PendingRows joined = buildHashJoin();
@@ -382,6 +397,10 @@ final class JoinDeferral {
                 pairsRepresentatives ? Columns.subtract(join.getOutputIds(), testedOutputs.ids()) : new BitSet();
         List<ColumnReference> lostColumns = Lists.transform(lostErrors, ErrorColumn::column);
         errors.replaceAll(error -> lostColumns.contains(error.column()) ? error.addUndefinedIds(paddedIds) : error);
+        if (kind.hasRightColumns() && kind != JoinKind.INNER) {
+            errors.replaceAll(error -> lostColumns.contains(error.column()) ? error.invalidateOtherRows() : error);
+        }
+        boolean raisesInPairs = false;
         if (!sources.isEmpty()) {
             Assignment error = new Assignment(
                     allocator.allocate(VarcharType.VARCHAR),
@@ -389,20 +408,30 @@ final class JoinDeferral {
             pairs.replaceAll(node -> new ComputeNode(node, List.of(error)));
             boolean isSpeculative = !deferred.isEmpty()
                     || pairErrors.stream().anyMatch(each -> each.speculation() == Speculation.SPECULATIVE);
-            if (!isSpeculative && (kind == JoinKind.LEFT || kind == JoinKind.FULL)) {
+            raisesInPairs = !isSpeculative && (kind == JoinKind.LEFT || kind == JoinKind.FULL);
+            if (raisesInPairs) {
                 // No later clause has to drop these pairs, whose number can be quadratic.
                 pairs.replaceAll(node -> new FilterNode(node, List.of(ErrorColumn.createCheck(error.output()))));
             } else {
                 errors.add(new ErrorColumn(
                         error.output(),
                         Columns.union(getMatchDependentIds(), paddedIds),
-                        isSpeculative ? Speculation.SPECULATIVE : Speculation.NONE));
+                        isSpeculative ? Speculation.SPECULATIVE : Speculation.NONE,
+                        kind != JoinKind.INNER));
                 outputs.add(error.output());
             }
         }
         pairs.addFirst(joined.node());
+        LogicalNode union = new SetOperationPlanner(allocator).uniteCopies(pairs, outputs);
         return new PendingRows(
-                new SetOperationPlanner(allocator).uniteCopies(pairs, outputs), joined.conjuncts(), errors);
+                raisesInPairs && readerMayStopEarly ? new MaterializeNode(union) : union, joined.conjuncts(), errors);
+    }
+
+    /** A second join would draw other values, and so miss failing pairs that the hash join has accepted. */
+    private static List<Expression> removeRandomConjuncts(List<Expression> conjuncts) {
+        return conjuncts.stream()
+                .filter(conjunct -> !RandomCalls.containsRandomCall(conjunct))
+                .toList();
     }
 
     /** Returns the errors of {@code input} that the hash join would lose. */
@@ -450,9 +479,11 @@ final class JoinDeferral {
             PendingRows input, List<ErrorColumn> errors, PendingRows other, boolean pairsRepresentatives) {
         LogicalNode failingRows = FilterNode.create(
                 input.node(), Columns.concat(List.of(ErrorColumn.testAny(errors)), listOwnConjuncts(input)));
-        List<Expression> condition = Columns.concat(keys, residual).stream()
-                .filter(conjunct -> !input.findErrors(List.of(conjunct)).containsAll(errors))
-                .toList();
+        List<Expression> conjuncts = Columns.concat(keys, residual);
+        List<Expression> condition = (kind == JoinKind.INNER ? conjuncts : removeRandomConjuncts(conjuncts))
+                .stream()
+                        .filter(conjunct -> !input.findErrors(List.of(conjunct)).containsAll(errors))
+                        .toList();
         if (!pairsRepresentatives) {
             return joinPairs(other.node(), failingRows, List.of(), condition);
         }

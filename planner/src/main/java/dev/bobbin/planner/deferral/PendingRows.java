@@ -16,6 +16,7 @@ import dev.bobbin.planner.logical.Equality;
 import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.Speculation;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -52,8 +53,13 @@ record PendingRows(LogicalNode node, List<Expression> conjuncts, List<ErrorColum
                         .toList());
     }
 
-    /** Raises the errors that are outside {@code scope}. */
-    PendingRows raiseErrors(DeferralScope scope) {
+    /**
+     * Raises the errors that are outside {@code scope}.
+     *
+     * @param mayStopEarly whether the operators above may read only some of the rows
+     */
+    PendingRows raiseErrors(DeferralScope scope, boolean mayStopEarly) {
+        boolean needsAllRows = false;
         List<Expression> checks = new ArrayList<>();
         List<Expression> keptConjuncts = new ArrayList<>();
         List<ErrorColumn> keptErrors = new ArrayList<>();
@@ -62,6 +68,7 @@ record PendingRows(LogicalNode node, List<Expression> conjuncts, List<ErrorColum
                 keptErrors.add(error);
             } else {
                 checks.add(ErrorColumn.createCheck(error.column()));
+                needsAllRows |= error.invalidatesOtherRows();
             }
         }
         for (Expression conjunct : conjuncts) {
@@ -71,7 +78,9 @@ record PendingRows(LogicalNode node, List<Expression> conjuncts, List<ErrorColum
                 checks.add(createCheck(conjunct));
             }
         }
-        return new PendingRows(FilterNode.create(node, checks), keptConjuncts, keptErrors);
+        LogicalNode checked = FilterNode.create(node, checks);
+        return new PendingRows(
+                needsAllRows && mayStopEarly ? new MaterializeNode(checked) : checked, keptConjuncts, keptErrors);
     }
 
     /** Unlike {@code conjunct} itself, the result does not lower the estimated row count a second time. */

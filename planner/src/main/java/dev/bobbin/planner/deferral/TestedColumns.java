@@ -3,6 +3,7 @@ package dev.bobbin.planner.deferral;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.planner.analyzed.RandomCalls;
 import dev.bobbin.planner.logical.AggregateNames;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Aggregation;
@@ -28,9 +29,10 @@ import java.util.Map;
  * them are dropped together, so one of them represents all.
  *
  * @param blockIds the subset of {@code ids} for the errors that are not speculative, which are raised within their query block
+ * @param hasRandomTest whether a random call decides too, so that no rows are dropped together
  */
-record TestedColumns(BitSet ids, BitSet blockIds) {
-    static final TestedColumns NONE = new TestedColumns(new BitSet(), new BitSet());
+record TestedColumns(BitSet ids, BitSet blockIds, boolean hasRandomTest) {
+    static final TestedColumns NONE = new TestedColumns(new BitSet(), new BitSet(), false);
 
     BitSet getIds(Speculation speculation) {
         return speculation == Speculation.NONE ? blockIds : ids;
@@ -40,16 +42,18 @@ record TestedColumns(BitSet ids, BitSet blockIds) {
     TestedColumns restrictToScope(DeferralScope scope) {
         return switch (scope) {
             case NONE -> NONE;
-            case SPECULATIVE -> new TestedColumns(ids, new BitSet());
+            case SPECULATIVE -> new TestedColumns(ids, new BitSet(), hasRandomTest);
             case ALL -> this;
         };
     }
 
     /** Returns the tested columns of the inputs of {@code node}, given that these are those of its output. */
     TestedColumns enterNode(LogicalNode node) {
+        List<? extends Expression> tested = listTestedExpressions(node, ids);
         return new TestedColumns(
-                Columns.union(ids, Columns.getIds(listTestedExpressions(node, ids))),
-                Columns.union(blockIds, Columns.getIds(listTestedExpressions(node, blockIds))));
+                Columns.union(ids, Columns.getIds(tested)),
+                Columns.union(blockIds, Columns.getIds(listTestedExpressions(node, blockIds))),
+                hasRandomTest || tested.stream().anyMatch(RandomCalls::containsRandomCall));
     }
 
     private static List<? extends Expression> listTestedExpressions(LogicalNode node, BitSet ids) {
@@ -80,14 +84,17 @@ record TestedColumns(BitSet ids, BitSet blockIds) {
 
     TestedColumns addColumnsOf(List<? extends Expression> expressions) {
         BitSet addedIds = Columns.getIds(expressions);
-        return new TestedColumns(Columns.union(ids, addedIds), Columns.union(blockIds, addedIds));
+        return new TestedColumns(
+                Columns.union(ids, addedIds),
+                Columns.union(blockIds, addedIds),
+                hasRandomTest || expressions.stream().anyMatch(RandomCalls::containsRandomCall));
     }
 
     /** Returns one row for each combination of tested values and present errors. It may lack the other columns of {@code rows}. */
     LogicalNode selectRepresentatives(PendingRows rows, ColumnAllocator allocator) {
         List<ColumnReference> keys = new ArrayList<>(Columns.retain(rows.node().getOutputs(), ids));
         rows.errors().forEach(error -> keys.remove(error.column()));
-        if (!keys.stream().map(Expression::type).allMatch(ExpressionProperties::hasExactEquality)) {
+        if (hasRandomTest || !keys.stream().map(Expression::type).allMatch(ExpressionProperties::hasExactEquality)) {
             return rows.node();
         }
         Map<ColumnReference, ColumnReference> renamedErrors = new LinkedHashMap<>();

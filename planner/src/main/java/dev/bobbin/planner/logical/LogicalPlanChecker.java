@@ -54,7 +54,7 @@ public final class LogicalPlanChecker {
                 values.rows().forEach(row -> checkTypes(row, values.outputs()));
                 yield defineColumns(values.outputs(), inputIds);
             }
-            case FilterNode _, SortLimitNode _, BarrierNode _ -> inputIds;
+            case FilterNode _, SortLimitNode _, BarrierNode _, MaterializeNode _ -> inputIds;
             case ComputeNode compute -> {
                 List<ColumnReference> added = Lists.transform(compute.assignments(), Assignment::output);
                 checkTypes(compute.getExpressions(), added);

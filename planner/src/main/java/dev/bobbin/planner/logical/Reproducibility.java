@@ -67,6 +67,7 @@ public final class Reproducibility {
                     ExpandNode _,
                     UnnestNode _,
                     BarrierNode _,
+                    MaterializeNode _,
                     JoinNode _,
                     UnionNode _ -> true;
             case SortLimitNode limit -> !limit.dropsRows();

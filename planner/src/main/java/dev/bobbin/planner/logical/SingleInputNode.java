@@ -3,7 +3,15 @@ package dev.bobbin.planner.logical;
 import java.util.List;
 
 public sealed interface SingleInputNode extends LogicalNode
-        permits FilterNode, ComputeNode, AggregateNode, ExpandNode, WindowNode, SortLimitNode, UnnestNode, BarrierNode {
+        permits FilterNode,
+                ComputeNode,
+                AggregateNode,
+                ExpandNode,
+                WindowNode,
+                SortLimitNode,
+                UnnestNode,
+                BarrierNode,
+                MaterializeNode {
     LogicalNode input();
 
     SingleInputNode withInput(LogicalNode newInput);

@@ -17,7 +17,7 @@ public final class UniqueKeys {
             case AggregateNode aggregate -> Columns.containsAll(ids, Columns.getIds(aggregate.keys()));
             case ValuesNode values -> values.rows().size() <= 1;
             case FilterNode filter -> isUnique(filter.input(), ids);
-            case BarrierNode barrier -> isUnique(barrier.input(), ids);
+            case BarrierNode _, MaterializeNode _ -> isUnique(node.getInputs().getFirst(), ids);
             case ComputeNode compute -> isUnique(compute.input(), ids);
             case WindowNode window -> isUnique(window.input(), ids);
             case SortLimitNode limit -> limit.count() <= 1 || isUnique(limit.input(), ids);

@@ -36,6 +36,7 @@ import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SharedRelation;
@@ -53,6 +54,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,11 +68,12 @@ public final class PhysicalTranslator {
     private final ColumnAllocator allocator;
     private final Map<TableHandle, Table> tables;
     private final Map<SharedRelation, Materialize> sharedPlans;
+    private final AtomicInteger materializeCount;
     private int barrierDepth;
 
     /** Creates a translator for the plan {@code root}. */
     public PhysicalTranslator(LogicalNode root, ColumnAllocator allocator, Estimator estimator) {
-        this(root, allocator, estimator, new LinkedHashMap<>(), new HashMap<>());
+        this(root, allocator, estimator, new LinkedHashMap<>(), new HashMap<>(), new AtomicInteger());
     }
 
     private PhysicalTranslator(
@@ -78,17 +81,20 @@ public final class PhysicalTranslator {
             ColumnAllocator allocator,
             Estimator estimator,
             Map<TableHandle, Table> tables,
-            Map<SharedRelation, Materialize> sharedPlans) {
+            Map<SharedRelation, Materialize> sharedPlans,
+            AtomicInteger materializeCount) {
         this.allocator = allocator;
         this.tables = tables;
         this.sharedPlans = sharedPlans;
+        this.materializeCount = materializeCount;
         this.partitionHints = new PartitionHints(root, estimator);
         this.estimator = estimator;
         this.joinTranslator = new JoinTranslator(this, partitionHints, allocator, estimator);
     }
 
     public PlanNode translateRoot(LogicalRelation relation) {
-        return VolatileScans.combineScans(SubplanMerger.mergeSubplans(translate(relation)), tables, sharedPlans.size());
+        return VolatileScans.combineScans(
+                SubplanMerger.mergeSubplans(translate(relation)), tables, materializeCount.get());
     }
 
     private PlanNode translate(LogicalRelation relation) {
@@ -121,6 +127,10 @@ public final class PhysicalTranslator {
                 barrierDepth--;
                 yield input;
             }
+            case MaterializeNode saved -> {
+                Translated input = translateInput(saved, required);
+                yield new Translated(new Materialize(materializeCount.getAndIncrement(), input.node()), input.layout());
+            }
             case JoinNode join -> joinTranslator.translate(join, required);
             case AggregateNode aggregate -> translateAggregate(aggregate);
             case ExpandNode expand -> translateExpand(expand, required);
@@ -144,9 +154,10 @@ public final class PhysicalTranslator {
         LogicalRelation rows = shared.source().getRows();
         Materialize plan = sharedPlans.get(shared.source());
         if (plan == null) {
-            PlanNode input =
-                    new PhysicalTranslator(rows.node(), allocator, estimator, tables, sharedPlans).translate(rows);
-            plan = new Materialize(sharedPlans.size(), input);
+            PlanNode input = new PhysicalTranslator(
+                            rows.node(), allocator, estimator, tables, sharedPlans, materializeCount)
+                    .translate(rows);
+            plan = new Materialize(materializeCount.getAndIncrement(), input);
             sharedPlans.put(shared.source(), plan);
         }
         return new Translated(plan, rows.columns()).project(shared.outputs(), shared.columns());

@@ -13,6 +13,7 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SortLimitNode;
@@ -91,7 +92,7 @@ public final class ColumnPruner {
             case AggregateNode aggregate -> pruneAggregate(aggregate, required);
             case WindowNode window -> pruneWindow(window, required);
             case JoinNode join -> hasNoEffect(join, required) ? join.left() : join;
-            case FilterNode _, SortLimitNode _, UnnestNode _, BarrierNode _ -> node;
+            case FilterNode _, SortLimitNode _, UnnestNode _, BarrierNode _, MaterializeNode _ -> node;
         };
     }
 

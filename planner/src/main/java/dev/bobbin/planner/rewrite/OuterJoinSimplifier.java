@@ -11,6 +11,7 @@ import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.UnnestNode;
 import dev.bobbin.planner.logical.WindowNode;
 import java.util.BitSet;
@@ -42,7 +43,7 @@ public final class OuterJoinSimplifier {
             }
             case AggregateNode aggregate -> Columns.intersect(rejected, Columns.getIds(aggregate.keys()));
             case WindowNode window -> Columns.intersect(rejected, Columns.getIds(window.partitionKeys()));
-            case ExpandNode _, UnnestNode _, BarrierNode _ -> rejected;
+            case ExpandNode _, UnnestNode _, BarrierNode _, MaterializeNode _ -> rejected;
             default -> new BitSet();
         };
         return node.rewriteInputs(input -> simplify(input, inputRejected));

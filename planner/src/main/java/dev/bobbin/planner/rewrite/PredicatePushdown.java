@@ -24,6 +24,7 @@ import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.MaterializeNode;
 import dev.bobbin.planner.logical.ScanNode;
 import dev.bobbin.planner.logical.SharedNode;
 import dev.bobbin.planner.logical.SingleInputNode;
@@ -104,6 +105,7 @@ public final class PredicatePushdown {
                 pushThrough(unnest, conjuncts, unnest.input().getOutputIds());
             case SortLimitNode limit ->
                 pushThrough(limit, conjuncts, limit.dropsRows() ? new BitSet() : limit.getOutputIds());
+            case MaterializeNode saved -> pushThrough(saved, Partition.of(conjuncts, _ -> false));
             case BarrierNode barrier -> pushThrough(barrier, Partition.of(conjuncts, barrier::admits));
             case UnionNode union -> pushThroughUnion(union, conjuncts);
             case JoinNode join -> pushIntoJoin(join, conjuncts);

@@ -401,6 +401,16 @@ class GuardedExpressionTest {
         }
     }
 
+    /** Each of 500 failing rows passes with a probability of 0.1, but a single representative of them mostly would not. */
+    @Test
+    void randomConditionDoesNotDropAllFailingRowsTogether() {
+        for (int offset = 0; offset < 10; offset++) {
+            String sql = "SELECT count(*) FROM refs r JOIN orders o ON o.id = CAST(r.text AS bigint) AND o.id >= r.kind"
+                    + " WHERE floor(random() * 10) = " + offset;
+            assertThat(ENGINE.execute(sql).errorName()).isEqualTo("INVALID_CAST_ARGUMENT");
+        }
+    }
+
     /** The joins would return 500 * 1000^4 rows if each failing row were paired with each row. */
     @ParameterizedTest
     @ValueSource(strings = {"JOIN", "LEFT JOIN"})
