@@ -45,6 +45,11 @@ public final class ValueFormatter {
         return new String(buffer, 0, write(type, Vector.of(type, List.of(value)), 0, buffer, 0), US_ASCII);
     }
 
+    /** Returns the offset at which a cast's result starts in the text of a {@code type}. Only clients get the plus sign of a date after 9999. */
+    public static int getCastOffset(Type type, int firstCharacter) {
+        return firstCharacter == '+' && type == SimpleType.DATE ? 1 : 0;
+    }
+
     /** Writes the value in {@code row}, which is not null. */
     public static int write(Type type, FlatVector vector, int row, byte[] buffer, int offset) {
         if (vector instanceof LongVector longs) {

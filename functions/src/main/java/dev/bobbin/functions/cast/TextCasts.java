@@ -78,10 +78,11 @@ public final class TextCasts {
             byte[] buffer = new byte[ValueFormatter.MAX_LENGTH];
             return (in, out) -> {
                 int end = ValueFormatter.write(from, in.getVector(0), in.getRow(), buffer, 0);
-                if (end > length) {
-                    throw createInvalidCastError(new String(buffer, 0, end, UTF_8), to);
+                int start = ValueFormatter.getCastOffset(from, buffer[0]);
+                if (end - start > length) {
+                    throw createInvalidCastError(new String(buffer, start, end - start, UTF_8), to);
                 }
-                out.writeBytes(buffer, 0, end);
+                out.writeBytes(buffer, start, end - start);
             };
         });
     }

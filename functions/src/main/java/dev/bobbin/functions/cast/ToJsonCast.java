@@ -137,7 +137,10 @@ public final class ToJsonCast {
             case Value.DoubleValue(double number) ->
                 values.type() == REAL ? Float.toString((float) number) : Double.toString(number);
             case Value.BytesValue text -> text.toString();
-            case Value value -> ValueFormatter.format(values.type(), value);
+            case Value value -> {
+                String text = ValueFormatter.format(values.type(), value);
+                yield text.substring(ValueFormatter.getCastOffset(values.type(), text.charAt(0)));
+            }
         };
     }
 }
