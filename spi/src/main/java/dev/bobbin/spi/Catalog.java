@@ -83,6 +83,11 @@ public interface Catalog {
         return false;
     }
 
+    /** Returns what distinguishes a table or a view from any other that has had its name. Only catalogs with materialized views know it. */
+    default Optional<String> findIdentity(String schema, String name) {
+        return Optional.empty();
+    }
+
     /** Reads one split, which is never a pack. Workers call this. A missing, changed or corrupt file raises an error that names it. */
     BatchSource openSplit(TableHandle table, Split split, ScanRequest request);
 

@@ -38,13 +38,18 @@ public record MaterializedView(
     /**
      * @param isRepeatable whether the rows depend only on the other components, apart from the time
      * @param timeZone that of the refresh's session, or null if the rows do not depend on it, like {@code locale}
+     * @param catalogProperties those of the refresh's session that can change the rows of a source. Null in a refresh of release 0.4.0,
+     *     which has not recorded all that its rows depend on
+     * @param functionPath the schemas of {@code sql.path}, or null if no stored function was found through it
      */
     public record Refresh(
             long startEpochMillis,
             boolean isRepeatable,
             List<Source> sources,
             @Nullable String timeZone,
-            @Nullable String locale) {}
+            @Nullable String locale,
+            @Nullable Map<String, String> catalogProperties,
+            @Nullable List<String> functionPath) {}
 
     public enum SourceKind {
         TABLE,
@@ -58,6 +63,7 @@ public record MaterializedView(
      *
      * @param grantor the owner of the view that names it
      * @param version a digest that any change alters, or null if changes are not tracked
+     * @param identity see {@link Catalog#findIdentity}
      */
     public record Source(
             SourceKind kind,
@@ -65,9 +71,10 @@ public record MaterializedView(
             String schema,
             String name,
             @Nullable String grantor,
-            @Nullable String version) {
+            @Nullable String version,
+            @Nullable String identity) {
         public Source withoutVersion() {
-            return new Source(kind, catalog, schema, name, grantor, null);
+            return new Source(kind, catalog, schema, name, grantor, null, identity);
         }
     }
 

@@ -10,6 +10,7 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
+import dev.bobbin.planner.metadata.FunctionPath;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
@@ -50,6 +51,7 @@ class MaterializedViewTest {
     private long epochMillis = 1_000_000;
     private String timeZone = "UTC";
     private String locale = "en-US";
+    private Map<String, String> properties = Map.of();
 
     @BeforeEach
     void createTable(@TempDir Path directory) throws IOException {
@@ -131,6 +133,9 @@ class MaterializedViewTest {
                 " TABLESAMPLE SYSTEM (100)",
                 " WHERE current_timezone() <> ''",
                 " WHERE version() <> ''",
+                " WHERE year(CAST(TIME '18:00:00' AS timestamp)) > 0",
+                " WHERE hour(TIME '18:00:00+00:00' AT TIME ZONE 'Europe/Berlin') > 0",
+                " WHERE hour(CAST(TIME '18:00:00' AS time with time zone)) > 0",
                 " WHERE year(\"current_date\"()) > 0",
                 " WHERE year(TIMESTAMP '2020-06-01 00:00:00 UTC' AT LOCAL) > 0"
             })
@@ -151,6 +156,9 @@ class MaterializedViewTest {
                 "DATE '1970-01-01' = date_format(from_unixtime(80000), '%Y-%m-%d')",
                 "date_format(TIMESTAMP '2020-05-01 00:00:00', '%M') = 'May'",
                 "format_datetime(TIMESTAMP '2020-05-01 00:00:00', 'MMMM') = 'May'",
+                "to_unixtime(json_value('\"1970-01-01 00:00:00\"', 'lax $' RETURNING timestamp with time zone)) = 0",
+                "0 = (SELECT to_unixtime(t) FROM json_table('[\"1970-01-01\"]', 'lax $[*]' COLUMNS (t timestamp with time zone PATH 'lax $')))",
+                "json_exists('1', 'lax $ ? ($a == $b)' PASSING DATE '1970-01-01' AS \"a\", TIMESTAMP '1970-01-01 00:00:00 UTC' AS \"b\")",
                 "format('%.1f', 1e0) = '1.0'"
             })
     void aSessionWithAnotherZoneOrLocaleRunsAQueryThatUsesIt(String condition) {
@@ -185,7 +193,8 @@ class MaterializedViewTest {
     @Test
     void storedAndComputedRowsHaveTheSameTypes() {
         executeAll(
-                "CREATE MATERIALIZED VIEW mv AS SELECT 'ab' A, CAST('c' AS char(2)) b, TINYINT '1' c, TIMESTAMP '2020-01-01 00:00:00.123456789' d, CAST(ROW(1) AS ROW(X smallint)) e");
+                "CREATE MATERIALIZED VIEW mv AS SELECT 'ab' A, CAST('c' AS char(2)) b, TINYINT '1' c, ARRAY[map(ARRAY[t], ARRAY[CAST(ROW(t) AS ROW(z timestamp with time zone))])] f, t, TIMESTAMP '2020-01-01 00:00:00.123456789' d, CAST(ROW(1) AS ROW(X smallint)) e"
+                        + " FROM (VALUES TIMESTAMP '2026-04-01 05:00:00 Asia/Tokyo') v(t)");
         LocalQueryRunner.Result computed = runner.execute("TABLE mv", createSession("owner"));
         executeAll(REFRESH);
         LocalQueryRunner.Result stored = runner.execute("TABLE mv", createSession("owner"));
@@ -271,6 +280,84 @@ class MaterializedViewTest {
         assertError("analyst", SUM, "INVALID_VIEW");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "VIEW private.sales AS TABLE private.renamed",
+                "TABLE private.sales AS SELECT 'eu' region, 0 amount"
+            })
+    void rulesOfARenamedSourceApplyAfterItsNameIsReused(String definition) {
+        executeAll(
+                "CREATE TABLE private.old AS TABLE private.sales",
+                "DROP TABLE private.sales",
+                "CREATE MATERIALIZED VIEW mv" + QUERY.replace("sales", "old"),
+                REFRESH,
+                "ALTER TABLE private.old RENAME TO private.renamed",
+                "CREATE " + definition.replace("sales", "old"));
+
+        assertThat(runQuery("intern", SUM)).isEqualTo("[[1, 0]]");
+        assertThat(runQuery("owner", SUM)).isEqualTo("[[2, 11]]");
+    }
+
+    @Test
+    void sessionWithOtherPropertiesOfASourceCatalogRunsTheQuery() {
+        properties = Map.of("lake.parquet_use_column_names", "false");
+        executeAll("CREATE MATERIALIZED VIEW mv" + QUERY, REFRESH);
+        assertState("FRESH", "[[2, 11]]");
+        executeAll(INSERT);
+        assertState("STALE", "[[2, 11]]");
+
+        properties = Map.of();
+        assertState("STALE", "[[3, 111]]");
+    }
+
+    @Test
+    void functionThatNowComesFirstInThePathMakesItStale() {
+        setFunctionPath("lake.open,lake.private");
+        executeAll("CREATE FUNCTION private.f(x integer) RETURNS integer RETURN x");
+        var create = (PlannedStatement.Change) planner.plan(
+                "CREATE MATERIALIZED VIEW mv GRACE PERIOD INTERVAL '0' SECOND AS SELECT f(amount) amount FROM private.sales",
+                createSession("owner"));
+        assertThat(catalogs.getWritableCatalog("lake").commit(create.change().handle(), List.of(), () -> {}))
+                .isInstanceOf(CommitResult.Committed.class);
+        assertThat(prepareRefresh().get()).isInstanceOf(CommitResult.Committed.class);
+        assertState("FRESH", "[[2, 11]]");
+        executeAll("CREATE FUNCTION open.f(x integer) RETURNS integer RETURN 2 * x");
+        assertState("STALE", "[[2, 22]]");
+
+        assertThat(prepareRefresh().get()).isInstanceOf(CommitResult.Committed.class);
+        setFunctionPath("lake.private,lake.open");
+        assertState("STALE", "[[2, 11]]");
+    }
+
+    @Test
+    void viewWithTheSameTextAndOtherTypesMakesItStale() {
+        String createView = "CREATE OR REPLACE VIEW v AS TABLE weights";
+        executeAll(
+                "CREATE TABLE weights AS SELECT 5e0 kilograms",
+                createView,
+                "CREATE OR REPLACE TABLE weights AS SELECT 5 kilograms",
+                "CREATE MATERIALIZED VIEW mv GRACE PERIOD INTERVAL '0' SECOND AS SELECT CAST(kilograms / 2 * 2 AS integer) amount FROM v",
+                REFRESH);
+        assertState("FRESH", "[[1, 5]]");
+        executeAll(createView);
+        assertState("STALE", "[[1, 4]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE OR REPLACE TABLE private.sales AS TABLE mv",
+                "DELETE FROM private.sales WHERE region = 'us' AND amount = (SELECT max(amount) FROM mv)"
+            })
+    void writeThatReadsItsTargetThroughFreshRowsConflictsWithAnotherWrite(String sql) {
+        executeAll("CREATE MATERIALIZED VIEW mv GRACE PERIOD INTERVAL '0' SECOND" + QUERY, REFRESH);
+        Supplier<CommitResult> commit = prepareWrite(sql);
+        executeAll(INSERT);
+
+        assertThat(commit.get()).isInstanceOf(CommitResult.Rejected.class);
+    }
+
     @Test
     void readerCannotShareATable() {
         runner.execute("CREATE MATERIALIZED VIEW mv" + QUERY, createSession("analyst"));
@@ -339,9 +426,18 @@ class MaterializedViewTest {
         assertState("STALE", "[[3, 111]]");
     }
 
-    /** Writes the files of a refresh, and returns its commit. */
+    private void setFunctionPath(String path) {
+        FunctionPath functionPath = FunctionPath.of(Configuration.of(Map.of("sql.path", path)));
+        planner = new Planner(catalogs, () -> AccessRules.ALLOW_ALL, functionPath);
+    }
+
     private Supplier<CommitResult> prepareRefresh() {
-        PlannedStatement.Write write = (PlannedStatement.Write) planner.plan(REFRESH, createSession("owner"));
+        return prepareWrite(REFRESH);
+    }
+
+    /** Writes the files of {@code sql}, and returns its commit. */
+    private Supplier<CommitResult> prepareWrite(String sql) {
+        PlannedStatement.Write write = (PlannedStatement.Write) planner.plan(sql, createSession("owner"));
         List<byte[]> files = runner.execute(write.files(), createSession("owner")).rows().stream()
                 .map(row -> ((Value.BytesValue) row.getFirst()).value())
                 .toList();
@@ -385,7 +481,7 @@ class MaterializedViewTest {
                 "open",
                 timeZone,
                 locale,
-                Map.of(),
+                properties,
                 Map.of(),
                 null,
                 List.of(),

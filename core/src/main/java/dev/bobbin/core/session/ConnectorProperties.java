@@ -4,7 +4,9 @@ import dev.bobbin.core.config.ConfigKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The session properties of the form {@code catalog.name} that a connector applies. Each overrides the catalog's behavior only if it is set. */
 public final class ConnectorProperties {
@@ -40,6 +42,18 @@ public final class ConnectorProperties {
     /** Returns the value that {@code session} sets for {@code key} in {@code catalog}. */
     public static <T> Optional<T> findValue(Session session, String catalog, ConfigKey<T> key) {
         return SessionProperties.findValue(session, renameKey(key, catalog + "." + key.name()));
+    }
+
+    /** Returns, by their full names, the values that {@code session} sets and that can change the rows of a table of {@code catalog}. */
+    public static Map<String, String> listReadValues(Session session, String catalog) {
+        Map<String, String> values = new TreeMap<>();
+        for (ConfigKey<?> key : KEYS) {
+            if (!key.equals(EXPIRE_SNAPSHOTS_MIN_RETENTION) && !key.equals(REMOVE_ORPHAN_FILES_MIN_RETENTION)) {
+                findValue(session, catalog, key)
+                        .ifPresent(value -> values.put(catalog + "." + key.name(), value.toString()));
+            }
+        }
+        return values;
     }
 
     /** Returns the catalog in {@code name}, if that is one of these properties. */

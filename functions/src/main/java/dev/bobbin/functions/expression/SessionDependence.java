@@ -8,9 +8,12 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.functions.sqljson.SqlJsonFunctions;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Operators;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Tells whether a call's result can depend on the session's time zone or locale. It omits the functions of the current time. */
@@ -21,16 +24,39 @@ public final class SessionDependence {
 
     private SessionDependence() {}
 
+    /** A function that creates a zoned value from arguments without a zone is taken to use the session's, unless it is known not to. */
     public static boolean usesTimeZone(Call call) {
+        if (SqlJsonFunctions.isPathFunction(call.name())) {
+            // A path converts its items at run time, when it compares or returns them.
+            return SqlJsonFunctions.parsesDateTimes(call)
+                    || hasArgument(call, type -> hasZone(type) || type instanceof TimeType);
+        }
         return switch (call.name()) {
             case Operators.CAST, Operators.TRY_CAST ->
-                addsZone(call.arguments().getFirst().type(), call.type());
+                convertsPart(call, (source, target) -> addsZone(source, target) || addsDate(source, target));
+            case "current_timezone" -> true;
             case "from_unixtime" -> call.arguments().size() == 1;
-            case "current_timezone",
-                    "from_unixtime_nanos",
-                    "from_iso8601_timestamp",
-                    "from_iso8601_timestamp_nanos",
-                    "parse_datetime" -> true;
+            case "now", "with_timezone" -> false;
+            default ->
+                containsPart(call.type(), SessionDependence::hasZone) && !hasArgument(call, SessionDependence::hasZone);
+        };
+    }
+
+    /** Returns whether the result can depend on the query's start, although the call is no function of the current time. */
+    public static boolean usesStartTime(Call call) {
+        if (SqlJsonFunctions.isPathFunction(call.name())) {
+            return SqlJsonFunctions.parsesDateTimes(call) || hasArgument(call, TimeType.class::isInstance);
+        }
+        // A time has no date, so it gets the present offset of a region.
+        return switch (call.name()) {
+            case Operators.CAST, Operators.TRY_CAST ->
+                convertsPart(
+                        call,
+                        (source, target) ->
+                                addsDate(source, target) || (target instanceof TimeType && addsZone(source, target)));
+            case Operators.AT_TIME_ZONE ->
+                call.type() instanceof TimeType
+                        && call.arguments().getLast().type() != SimpleType.INTERVAL_DAY_TO_SECOND;
             default -> false;
         };
     }
@@ -50,18 +76,47 @@ public final class SessionDependence {
                 || pattern.matcher(literal.value().toString()).find();
     }
 
-    private static boolean addsZone(Type source, Type target) {
+    private static boolean hasArgument(Call call, Predicate<Type> test) {
+        return call.arguments().stream()
+                .map(argument -> argument instanceof Expression.Lambda lambda ? lambda.body() : argument)
+                .anyMatch(argument -> containsPart(argument.type(), test));
+    }
+
+    private static boolean containsPart(Type type, Predicate<Type> test) {
+        return containsPair(type, type, (part, _) -> test.test(part));
+    }
+
+    private static boolean convertsPart(Call cast, BiPredicate<Type, Type> test) {
+        return containsPair(cast.arguments().getFirst().type(), cast.type(), test);
+    }
+
+    /** Returns whether {@code test} holds for the innermost parts of the types at one position. */
+    private static boolean containsPair(Type source, Type target, BiPredicate<Type, Type> test) {
         return switch (target) {
-            case ArrayType to when source instanceof ArrayType from -> addsZone(from.elementType(), to.elementType());
+            case ArrayType to
+            when source instanceof ArrayType from -> containsPair(from.elementType(), to.elementType(), test);
             case MapType to
             when source instanceof MapType from ->
-                addsZone(from.keyType(), to.keyType()) || addsZone(from.valueType(), to.valueType());
+                containsPair(from.keyType(), to.keyType(), test)
+                        || containsPair(from.valueType(), to.valueType(), test);
             case RowType to
             when source instanceof RowType from ->
-                Streams.zip(from.getFieldTypes().stream(), to.getFieldTypes().stream(), SessionDependence::addsZone)
+                Streams.zip(
+                                from.getFieldTypes().stream(),
+                                to.getFieldTypes().stream(),
+                                (first, second) -> containsPair(first, second, test))
                         .anyMatch(Boolean::booleanValue);
-            default -> hasZone(target) && !hasZone(source) && source != SimpleType.UNKNOWN;
+            default -> test.test(source, target);
         };
+    }
+
+    private static boolean addsZone(Type source, Type target) {
+        return hasZone(target) && !hasZone(source) && source != SimpleType.UNKNOWN;
+    }
+
+    /** The date is the current one in the session's zone. */
+    private static boolean addsDate(Type source, Type target) {
+        return source instanceof TimeType && target instanceof TimestampType;
     }
 
     private static boolean hasZone(Type type) {

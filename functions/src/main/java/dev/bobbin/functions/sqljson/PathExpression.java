@@ -57,6 +57,10 @@ public record PathExpression(Kind kind, String text, List<PathExpression> operan
         return isMemberChain() ? Stream.concat(prefix.stream(), Stream.of(text)).toList() : prefix;
     }
 
+    public boolean containsKind(Kind expected) {
+        return kind == expected || operands.stream().anyMatch(operand -> operand.containsKind(expected));
+    }
+
     private boolean readsRoot() {
         return kind == Kind.ROOT || operands.stream().anyMatch(PathExpression::readsRoot);
     }

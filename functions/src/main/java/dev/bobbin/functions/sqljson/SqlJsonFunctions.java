@@ -23,6 +23,7 @@ import dev.bobbin.functions.kernel.KernelFactory;
 import dev.bobbin.functions.kernel.Output;
 import dev.bobbin.functions.signature.Declarations;
 import dev.bobbin.functions.sqljson.PathQuery.Fallback;
+import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Literal;
 import java.nio.charset.Charset;
 import java.util.List;
@@ -107,6 +108,20 @@ public final class SqlJsonFunctions {
                 .define(OBJECT, "A JSON object")
                 .acceptNulls()
                 .addBoundScalar("(varchar, ANY...) -> varchar", _ -> new SqlJsonFunctions()::writeObject);
+    }
+
+    /** Returns whether {@code call} evaluates a path with {@code datetime()}, or one that is not known. */
+    public static boolean parsesDateTimes(Expression.Call call) {
+        return isPathFunction(call.name())
+                && (!(call.arguments().getFirst() instanceof Literal literal
+                                && literal.value() instanceof Value.BytesValue(byte[] encoded))
+                        || RecordCodec.decode(encoded, PathQuery.class)
+                                .root()
+                                .containsKind(PathExpression.Kind.DATETIME));
+    }
+
+    public static boolean isPathFunction(String name) {
+        return List.of(EXISTS, VALUE, QUERY, ITEMS).contains(name);
     }
 
     private static KernelFactory bindPath(int documentIndex, PathFunction function) {

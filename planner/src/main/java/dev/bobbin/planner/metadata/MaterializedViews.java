@@ -9,6 +9,8 @@ import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.MaterializedView.Refresh;
 import dev.bobbin.spi.MaterializedView.Source;
 import dev.bobbin.spi.MaterializedView.SourceKind;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +46,7 @@ public record MaterializedViews(Metadata metadata) {
     }
 
     /** Within the grace period, no source is opened, so the rows can be read while one is unavailable. */
-    public boolean isRecentEnough(MaterializedView view) {
+    public boolean isRecentEnough(MaterializedView view, SourceLoader loader) {
         Refresh refresh = view.refresh();
         Long graceMillis = view.gracePeriodMillis();
         return refresh != null
@@ -52,15 +54,31 @@ public record MaterializedViews(Metadata metadata) {
                 && (graceMillis == null
                         || (graceMillis > 0
                                 && metadata.getSession().startEpochMillis() - refresh.startEpochMillis() <= graceMillis)
-                        || getFreshness(refresh) == Freshness.FRESH);
+                        || getFreshness(refresh, loader) == Freshness.FRESH);
     }
 
-    /** Returns whether the session has the refresh's time zone and locale, as far as the rows depend on them. */
+    /** Returns whether the session has the refresh's time zone, locale and catalog properties, as far as the rows depend on them. */
     public boolean matchesSession(Refresh refresh) {
         Session session = metadata.getSession();
         return (refresh.timeZone() == null
                         || TimeZones.getKey(refresh.timeZone()) == TimeZones.getKey(session.timeZone()))
-                && (refresh.locale() == null || refresh.locale().equalsIgnoreCase(session.locale()));
+                && (refresh.locale() == null || refresh.locale().equalsIgnoreCase(session.locale()))
+                && RefreshSources.listCatalogProperties(session, refresh.sources())
+                        .equals(Objects.requireNonNullElse(refresh.catalogProperties(), Map.of()));
+    }
+
+    /** Returns whether {@code refresh} has recorded all that its rows depend on, and has found its functions through the present path. */
+    boolean hasCurrentAnalysis(Refresh refresh) {
+        return refresh.catalogProperties() != null
+                && (refresh.functionPath() == null
+                        || refresh.functionPath().equals(metadata.getFunctions().listPathSchemas()));
+    }
+
+    Optional<String> findIdentity(TableName name) {
+        TableName base = metadata.getBaseName(name);
+        return Redaction.callRedacting(
+                !metadata.canReadDirectly(base),
+                () -> findCatalog(base).flatMap(catalog -> catalog.findIdentity(base.schema(), base.table())));
     }
 
     boolean hasView(TableName name) {
@@ -69,23 +87,24 @@ public record MaterializedViews(Metadata metadata) {
                 .isPresent();
     }
 
-    Freshness getFreshness(@Nullable Refresh refresh) {
+    Freshness getFreshness(@Nullable Refresh refresh, SourceLoader loader) {
         if (refresh != null && !canReadRows(refresh)) {
             return Freshness.UNKNOWN;
         }
         if (refresh == null
                 || !matchesSession(refresh)
-                || refresh.sources().stream().anyMatch(this::hasChanged)) {
+                || !hasCurrentAnalysis(refresh)
+                || refresh.sources().stream().anyMatch(source -> hasChanged(source, loader))) {
             return Freshness.STALE;
         }
         return refresh.isRepeatable() ? Freshness.FRESH : Freshness.UNKNOWN;
     }
 
-    private boolean hasChanged(Source source) {
+    private boolean hasChanged(Source source, SourceLoader loader) {
         return source.version() != null
                 && !Redaction.callRedacting(
                                 !metadata.canReadDirectly(RefreshSources.getName(source)),
-                                () -> RefreshSources.findCurrentVersion(metadata, source))
+                                () -> RefreshSources.findCurrentVersion(metadata, source, loader))
                         .equals(Optional.of(source.version()));
     }
 
@@ -93,22 +112,20 @@ public record MaterializedViews(Metadata metadata) {
         Metadata inView = metadata.withGrantor(source.grantor());
         TableName name = RefreshSources.getName(source);
         if (source.kind() == SourceKind.FUNCTION) {
-            return inView.canCallFunctions(name.getSchemaName());
+            return RefreshSources.isAbsentFunction(source) || inView.canCallFunctions(name.getSchemaName());
         }
         TableName base = metadata.getBaseName(name);
         return inView.canRead(base.catalog(), base.schema(), base.table())
                 && inView.findRestriction(base).isEmpty()
                 && inView.findRestriction(name).isEmpty()
-                && !mayHaveOtherRules(base);
+                && !mayHaveOtherRules(base, source.identity());
     }
 
-    /** Rules match names, so those of a source that was renamed since the refresh are unknown. */
-    private boolean mayHaveOtherRules(TableName name) {
+    /** Rules match names, so those of a source that was renamed since the refresh are unknown, even if its name is in use again. */
+    private boolean mayHaveOtherRules(TableName name, @Nullable String identity) {
         return !metadata.canChange(name)
-                && findCatalog(name)
-                        .filter(catalog -> !catalog.hasTable(metadata.getSession(), name.schema(), name.table())
-                                && !catalog.hasView(name.schema(), name.table()))
-                        .isPresent();
+                && findCatalog(name).isPresent()
+                && (identity == null || !findIdentity(name).equals(Optional.of(identity)));
     }
 
     private Optional<Catalog> findCatalog(TableName name) {

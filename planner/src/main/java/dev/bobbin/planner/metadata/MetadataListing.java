@@ -121,7 +121,8 @@ final class MetadataListing {
                                 name -> views.findView(name).map(stored -> {
                                     MaterializedView.Refresh refresh =
                                             stored.view().refresh();
-                                    MaterializedViews.Freshness freshness = views.getFreshness(refresh);
+                                    MaterializedViews.Freshness freshness =
+                                            views.getFreshness(refresh, SourceLoader.UNCACHED);
                                     return MetadataRows.createRow(
                                             name.catalog(),
                                             name.schema(),

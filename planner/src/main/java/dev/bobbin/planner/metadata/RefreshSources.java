@@ -6,7 +6,9 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.session.ConnectorProperties;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.type.TypeNames;
 import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.expression.SessionDependence;
 import dev.bobbin.functions.signature.FunctionProperty;
@@ -28,10 +30,13 @@ import io.trino.sql.tree.LocalTime;
 import io.trino.sql.tree.LocalTimestamp;
 import io.trino.sql.tree.Node;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Collects what the query of a materialized view uses, while it is analyzed. It refuses whatever would make the rows depend on the user. */
@@ -43,6 +48,7 @@ public final class RefreshSources {
     private boolean isRepeatable = true;
     private boolean usesTimeZone;
     private boolean usesLocale;
+    private boolean usesFunctionPath;
 
     /** @param metadata that of the view which names the table, as in the other methods */
     public void addTable(Metadata metadata, TableName name, Table table, boolean isCurrentVersion) {
@@ -61,7 +67,7 @@ public final class RefreshSources {
     }
 
     public void addMaterializedView(Metadata metadata, TableName name, MaterializedView.Stored stored) {
-        addSource(metadata, SourceKind.MATERIALIZED_VIEW, name, computeVersion(stored.table()));
+        addSource(metadata, SourceKind.MATERIALIZED_VIEW, name, computeVersion(stored));
     }
 
     /**
@@ -69,15 +75,25 @@ public final class RefreshSources {
      *
      * @param canExpire whether that view has a limited grace period, after which its result changes with its sources
      */
-    public void addStoredRows(MaterializedView.Refresh refresh, boolean canExpire) {
-        isRepeatable &= !canExpire || refresh.isRepeatable();
+    public void addStoredRows(Metadata metadata, MaterializedView.Refresh refresh, boolean canExpire) {
+        isRepeatable &= !canExpire
+                || (refresh.isRepeatable() && metadata.getMaterializedViews().hasCurrentAnalysis(refresh));
+        usesFunctionPath |= canExpire && refresh.functionPath() != null;
         usesTimeZone |= refresh.timeZone() != null;
         usesLocale |= refresh.locale() != null;
-        refresh.sources().forEach(source -> sources.add(canExpire ? source : source.withoutVersion()));
+        refresh.sources().stream()
+                .filter(source -> canExpire || !isAbsentFunction(source))
+                .forEach(source -> sources.add(canExpire ? source : source.withoutVersion()));
     }
 
+    /** @param overloads empty if the call has skipped {@code name}, so that a later function of that name would replace the one it found */
     public void addStoredFunction(Metadata metadata, TableName name, List<StoredFunctions.Definition> overloads) {
         addSource(metadata, SourceKind.FUNCTION, name, computeVersion(overloads));
+    }
+
+    /** Adds a call of a stored function without a schema. */
+    public void addFunctionPath() {
+        usesFunctionPath = true;
     }
 
     /** Adds a {@code TABLESAMPLE} clause, which selects rows at random. */
@@ -111,31 +127,47 @@ public final class RefreshSources {
     public void addCall(Expression.Call call) {
         usesTimeZone |= SessionDependence.usesTimeZone(call);
         usesLocale |= SessionDependence.usesLocale(call);
+        isRepeatable &= !SessionDependence.usesStartTime(call);
     }
 
-    public MaterializedView.Refresh toRefresh(Session session) {
+    public MaterializedView.Refresh toRefresh(Metadata metadata) {
+        Session session = metadata.getSession();
         return new MaterializedView.Refresh(
                 session.startEpochMillis(),
                 isRepeatable,
                 List.copyOf(sources),
                 usesTimeZone ? session.timeZone() : null,
-                usesLocale ? session.locale() : null);
+                usesLocale ? session.locale() : null,
+                listCatalogProperties(session, sources),
+                usesFunctionPath ? metadata.getFunctions().listPathSchemas() : null);
+    }
+
+    /** Returns the properties of {@code session} that can change the rows of {@code sources}. */
+    static SortedMap<String, String> listCatalogProperties(Session session, Collection<Source> sources) {
+        SortedMap<String, String> properties = new TreeMap<>();
+        sources.stream()
+                .filter(source -> source.kind() == SourceKind.TABLE)
+                .forEach(source -> properties.putAll(ConnectorProperties.listReadValues(session, source.catalog())));
+        return properties;
+    }
+
+    static boolean isAbsentFunction(Source source) {
+        return source.kind() == SourceKind.FUNCTION && computeVersion(List.of()).equals(source.version());
     }
 
     /** Returns the version that {@code source} has now, or nothing if it no longer exists. */
-    static Optional<String> findCurrentVersion(Metadata metadata, Source source) {
-        Session session = metadata.getSession();
-        return metadata.findStoredSchema(source.catalog(), source.schema()).flatMap(catalog -> switch (source.kind()) {
-            case TABLE ->
-                catalog.findTable(session, source.schema(), source.name()).map(RefreshSources::computeVersion);
-            case VIEW -> catalog.findView(source.schema(), source.name()).map(RefreshSources::computeVersion);
-            case MATERIALIZED_VIEW ->
-                catalog.findMaterializedView(session, source.schema(), source.name())
-                        .map(stored -> computeVersion(stored.table()));
-            case FUNCTION ->
-                Optional.of(computeVersion(
-                        metadata.withGrantor(source.grantor()).getFunctions().listOverloads(getName(source))));
-        });
+    static Optional<String> findCurrentVersion(Metadata metadata, Source source, SourceLoader loader) {
+        Metadata inView = metadata.withGrantor(source.grantor());
+        TableName name = getName(source);
+        return switch (source.kind()) {
+            case TABLE -> loader.loadTable(inView, name).map(RefreshSources::computeVersion);
+            case VIEW ->
+                metadata.findStoredSchema(source.catalog(), source.schema())
+                        .flatMap(catalog -> catalog.findView(source.schema(), source.name()))
+                        .map(RefreshSources::computeVersion);
+            case MATERIALIZED_VIEW -> loader.loadMaterializedView(inView, name).map(RefreshSources::computeVersion);
+            case FUNCTION -> Optional.of(computeVersion(inView.getFunctions().listOverloads(name)));
+        };
     }
 
     static TableName getName(Source source) {
@@ -143,7 +175,11 @@ public final class RefreshSources {
     }
 
     private void addSource(Metadata metadata, SourceKind kind, TableName name, @Nullable String version) {
-        sources.add(new Source(kind, name.catalog(), name.schema(), name.table(), metadata.getGrantorName(), version));
+        String identity = kind == SourceKind.FUNCTION
+                ? null
+                : metadata.getMaterializedViews().findIdentity(name).orElse(null);
+        sources.add(new Source(
+                kind, name.catalog(), name.schema(), name.table(), metadata.getGrantorName(), version, identity));
     }
 
     private static String computeVersion(Table table) {
@@ -151,7 +187,17 @@ public final class RefreshSources {
     }
 
     private static String computeVersion(View view) {
-        return computeDigest(Arrays.asList(view.owner(), view.catalog(), view.schema(), view.sql()));
+        return computeDigest(Arrays.asList(
+                view.owner(),
+                view.catalog(),
+                view.schema(),
+                view.sql(),
+                Lists.transform(
+                        view.columns(), column -> column.name() + " " + TypeNames.getQuotedName(column.type()))));
+    }
+
+    private static String computeVersion(MaterializedView.Stored stored) {
+        return computeDigest(List.of(computeVersion(stored.table()), computeVersion(stored.toView())));
     }
 
     private static String computeVersion(List<StoredFunctions.Definition> overloads) {

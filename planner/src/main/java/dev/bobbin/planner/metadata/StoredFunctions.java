@@ -103,6 +103,12 @@ public final class StoredFunctions {
                 .toList();
     }
 
+    List<String> listPathSchemas() {
+        return path.schemas().stream()
+                .map(schema -> schema.catalog() + "." + schema.schema())
+                .toList();
+    }
+
     public List<Definition> listOverloads(TableName function) {
         List<Definition> overloads = readDefinitions(function.getSchemaName(), getViewPrefix(function));
         overloads.forEach(overload -> metadata.reportRestriction(function, overload.sql()));

@@ -93,7 +93,8 @@ final class MaterializedViewStatements {
         RefreshSources sources = context.collectSources();
         AnalyzedNode rows = MaterializedViewAnalyzer.expandQuery(target.name(), stored, node, context);
         new ExpressionWalker(context.getSubqueries(), sources::addCall).visitNode(rows);
-        MaterializedView.Refresh refresh = sources.toRefresh(context.getSession());
+        MaterializedView.Refresh refresh =
+                sources.toRefresh(context.getResolver().metadata());
         if (!context.getResolver().metadata().getMaterializedViews().canReadRows(refresh)) {
             throw createError(
                     StandardErrorCode.PERMISSION_DENIED,

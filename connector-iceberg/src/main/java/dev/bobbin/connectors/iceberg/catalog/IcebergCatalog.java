@@ -42,6 +42,7 @@ import dev.bobbin.spi.TableVersion;
 import dev.bobbin.spi.View;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -253,6 +254,14 @@ public class IcebergCatalog implements Catalog {
         QualifiedName name = new QualifiedName(schema, view);
         return findDamagedPointer(name, Kind.TABLE).isEmpty()
                 && findMetadata(name).filter(MaterializedViewProperty::isSet).isPresent();
+    }
+
+    @Override
+    public Optional<String> findIdentity(String schema, String relation) {
+        QualifiedName name = new QualifiedName(schema, relation);
+        return findMetadata(name)
+                .map(table -> Objects.requireNonNullElse(table.uuid(), table.location()))
+                .or(() -> findViewMetadata(name).map(ViewMetadata::uuid));
     }
 
     private Table openSnapshot(

@@ -11,9 +11,11 @@ import dev.bobbin.spi.TableDefinition;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.TypeUtil;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -50,13 +52,23 @@ public final class MaterializedViewProperty {
                 .build();
     }
 
-    /** The view counts as never refreshed if another engine has changed the table's current snapshot. */
+    /** The view counts as never refreshed if another engine has changed the table's current snapshot, or the names of its columns. */
     public static MaterializedView parseView(TableMetadata table) {
         Content content = parseContent(requireNonNull(table.properties().get(NAME)));
         Snapshot current = table.currentSnapshot();
-        return current != null && content.key().equals(current.summary().get(Metastore.KEY_PROPERTY))
+        return current != null
+                        && content.key().equals(current.summary().get(Metastore.KEY_PROPERTY))
+                        && hasCurrentColumns(current, table)
                 ? content.view()
                 : content.view().withRefresh(null);
+    }
+
+    private static boolean hasCurrentColumns(Snapshot snapshot, TableMetadata table) {
+        Schema written =
+                snapshot.schemaId() == null ? null : table.schemasById().get(snapshot.schemaId());
+        return written == null
+                || TypeUtil.indexByName(written.asStruct())
+                        .equals(TypeUtil.indexByName(table.schema().asStruct()));
     }
 
     private static Content parseContent(String json) {

@@ -30,8 +30,11 @@ class MaterializedViewPropertyTest {
             new MaterializedView.Refresh(
                     7,
                     true,
-                    List.of(new MaterializedView.Source(MaterializedView.SourceKind.TABLE, "c", "s", "t", "ann", "v")),
+                    List.of(new MaterializedView.Source(
+                            MaterializedView.SourceKind.TABLE, "c", "s", "t", "ann", "v", null)),
                     "UTC",
+                    null,
+                    null,
                     null));
 
     @Test
@@ -44,6 +47,13 @@ class MaterializedViewPropertyTest {
         assertThat(MaterializedViewProperty.parseView(createTable("k2"))).isEqualTo(EXPECTED.withRefresh(null));
     }
 
+    @Test
+    void renamedColumnInvalidatesTheRefresh() {
+        TableMetadata renamed =
+                createTable("k1").updateSchema(new Schema(Types.NestedField.optional(1, "b", Types.LongType.get())));
+        assertThat(MaterializedViewProperty.parseView(renamed)).isEqualTo(EXPECTED.withRefresh(null));
+    }
+
     private static TableMetadata createTable(String snapshotKey) {
         TableMetadata empty = TableMetadata.newTableMetadata(
                 new Schema(Types.NestedField.optional(1, "a", Types.LongType.get())),
@@ -52,7 +62,7 @@ class MaterializedViewPropertyTest {
                 Map.of(MaterializedViewProperty.NAME, STORED));
         Snapshot snapshot =
                 SnapshotParser.fromJson("""
-                {"snapshot-id":1,"sequence-number":1,"timestamp-ms":%d,"manifest-list":"list.avro","summary":{"operation":"append","%s":"%s"}}""".formatted(empty.lastUpdatedMillis(), Metastore.KEY_PROPERTY, snapshotKey));
+                {"snapshot-id":1,"schema-id":0,"sequence-number":1,"timestamp-ms":%d,"manifest-list":"list.avro","summary":{"operation":"append","%s":"%s"}}""".formatted(empty.lastUpdatedMillis(), Metastore.KEY_PROPERTY, snapshotKey));
         return TableMetadata.buildFrom(empty)
                 .setBranchSnapshot(snapshot, "main")
                 .build();

@@ -19,6 +19,7 @@ import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.DeclaredFunction;
 import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.analyzer.scope.Scope;
+import dev.bobbin.planner.metadata.RefreshSources;
 import dev.bobbin.planner.metadata.StoredFunctions;
 import dev.bobbin.planner.metadata.TableName;
 import io.trino.sql.tree.FunctionCall;
@@ -104,6 +105,9 @@ public final class SqlFunction {
                     .toList();
             if (overloads.isEmpty()) {
                 continue;
+            }
+            if (call.getName().getPrefix().isEmpty()) {
+                context.recordSource(RefreshSources::addFunctionPath);
             }
             if (!isPlainCall(call)) {
                 throw createNotSupportedError(

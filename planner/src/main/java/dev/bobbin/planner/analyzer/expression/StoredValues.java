@@ -18,6 +18,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
 import dev.bobbin.functions.expression.CallProperties;
@@ -31,6 +32,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -140,6 +142,31 @@ public final class StoredValues {
         return convertValue(value, target, 0);
     }
 
+    /** Returns {@code column} with all of its zoned timestamps in UTC, as a table returns them. */
+    public static Expression convertToUtc(Expression.ColumnReference column) {
+        return convertZones(column, 0);
+    }
+
+    private static Expression convertZones(Expression value, int lambdaDepth) {
+        Type type = value.type();
+        if (!containsPair(type, type, (part, _) -> part instanceof TimestampType timestamp && timestamp.withZone())) {
+            return value;
+        }
+        UnaryOperator<Expression> convertPart = part -> convertZones(part, lambdaDepth + 1);
+        return switch (type) {
+            case ArrayType _ -> createTransform(value, lambdaDepth, convertPart);
+            case MapType _ ->
+                convertEntries(convertEntries(value, true, lambdaDepth, convertPart), false, lambdaDepth, convertPart);
+            case RowType row -> {
+                List<Expression> fields = IntStream.range(0, row.fields().size())
+                        .mapToObj(index -> convertZones(createFieldAccess(value, index), lambdaDepth))
+                        .toList();
+                yield createIf(createIsNull(value), createNull(row), new Call(Operators.ROW, fields, row));
+            }
+            default -> new Call(Operators.AT_TIME_ZONE, List.of(value, ExpressionFactory.createVarchar("UTC")), type);
+        };
+    }
+
     private static Expression convertValue(Expression value, Type target, int lambdaDepth) {
         if (!containsPair(
                 value.type(), target, (from, to) -> displacesField(from, to) || (from == DOUBLE && to == REAL))) {
@@ -151,7 +178,11 @@ public final class StoredValues {
                         value, lambdaDepth, element -> convertValue(element, array.elementType(), lambdaDepth + 1));
             case MapType map ->
                 convertEntries(
-                        convertEntries(value, true, map.keyType(), lambdaDepth), false, map.valueType(), lambdaDepth);
+                        convertEntries(
+                                value, true, lambdaDepth, key -> convertValue(key, map.keyType(), lambdaDepth + 1)),
+                        false,
+                        lambdaDepth,
+                        entry -> convertValue(entry, map.valueType(), lambdaDepth + 1));
             default ->
                 CallProperties.isDeterministic(value)
                         ? convertRepeatableValue(value, target, lambdaDepth)
@@ -162,15 +193,17 @@ public final class StoredValues {
         };
     }
 
-    private static Expression convertEntries(Expression map, boolean convertsKeys, Type target, int lambdaDepth) {
+    private static Expression convertEntries(
+            Expression map, boolean convertsKeys, int lambdaDepth, UnaryOperator<Expression> conversion) {
         MapType type = (MapType) map.type();
         List<Type> parameterTypes = List.of(type.keyType(), type.valueType());
         int index = convertsKeys ? 0 : 1;
-        if (parameterTypes.get(index).equals(target)) {
+        Expression parameter = new LambdaParameter(lambdaDepth, index, parameterTypes.get(index));
+        Expression body = conversion.apply(parameter);
+        if (body.equals(parameter)) {
             return map;
         }
-        Expression body = convertValue(
-                new LambdaParameter(lambdaDepth, index, parameterTypes.get(index)), target, lambdaDepth + 1);
+        Type target = body.type();
         return new Call(
                 convertsKeys ? "transform_keys" : "transform_values",
                 List.of(map, new Lambda(lambdaDepth, parameterTypes, body)),

@@ -23,18 +23,22 @@ import java.util.List;
 public final class MaterializedViewAnalyzer {
     private MaterializedViewAnalyzer() {}
 
-    /** Returns the present result of the view's query, in the types of the stored rows. */
+    /** Returns the present result of the view's query, in the types of the stored rows, and like them in UTC. */
     public static AnalyzedNode expandQuery(
             TableName name, MaterializedView.Stored stored, Node node, AnalysisContext context) {
         View view = stored.toView();
         AnalyzedNode rows = ViewAnalyzer.expandView(name, view, node, context);
-        return PlanBuilder.project(
+        AnalyzedNode converted = PlanBuilder.project(
                 rows,
                 Streams.zip(
                                 rows.outputs().stream(),
                                 view.columns().stream().map(Column::type),
                                 StoredValues::convertValue)
                         .toList(),
+                context);
+        return PlanBuilder.project(
+                converted,
+                converted.outputs().stream().map(StoredValues::convertToUtc).toList(),
                 context);
     }
 
@@ -47,9 +51,9 @@ public final class MaterializedViewAnalyzer {
         if (refresh != null && !views.canReadRows(refresh)) {
             return expandQuery(name, stored, node, context);
         }
-        if (refresh != null && views.isRecentEnough(stored.view())) {
-            context.recordSource(
-                    sources -> sources.addStoredRows(refresh, stored.view().gracePeriodMillis() != null));
+        if (refresh != null && views.isRecentEnough(stored.view(), context)) {
+            context.recordSource(sources -> sources.addStoredRows(
+                    views.metadata(), refresh, stored.view().gracePeriodMillis() != null));
             List<ColumnReference> symbols =
                     context.createSymbols(Lists.transform(stored.table().getAllColumns(), Column::type));
             return PlanBuilder.retainColumns(
@@ -64,8 +68,10 @@ public final class MaterializedViewAnalyzer {
                     name,
                     refresh == null || views.matchesSession(refresh)
                             ? "run REFRESH MATERIALIZED VIEW"
-                            : "its rows need the time zone or locale of its refresh: "
-                                    + Joiner.on(", ").skipNulls().join(refresh.timeZone(), refresh.locale()));
+                            : "its rows need the time zone, locale and catalog session properties of its refresh: "
+                                    + Joiner.on(", ")
+                                            .skipNulls()
+                                            .join(refresh.timeZone(), refresh.locale(), refresh.catalogProperties()));
         }
         return expandQuery(name, stored, node, context);
     }

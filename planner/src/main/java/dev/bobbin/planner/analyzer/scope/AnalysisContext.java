@@ -19,6 +19,7 @@ import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.metadata.RefreshSources;
+import dev.bobbin.planner.metadata.SourceLoader;
 import dev.bobbin.planner.metadata.StoredFunctions;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.metadata.TableResolver;
@@ -45,7 +46,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the analysis of one statement shares. One thread uses it. */
-public final class AnalysisContext {
+public final class AnalysisContext implements SourceLoader {
     private record TableKey(TableName name, @Nullable TableVersion version) {}
 
     private final QueryAnalysis queryAnalysis;
@@ -161,13 +162,26 @@ public final class AnalysisContext {
     /** Like {@link #findTable}, which has not found {@code name}. */
     public Optional<MaterializedView.Stored> findMaterializedView(TableName name) {
         Metadata metadata = getResolver().metadata();
-        Optional<MaterializedView.Stored> view =
-                materializedViews.computeIfAbsent(name, metadata.getMaterializedViews()::findView);
+        Optional<MaterializedView.Stored> view = loadMaterializedView(metadata, name);
         view.ifPresent(found -> recordSource(sources -> sources.addMaterializedView(metadata, name, found)));
         if (names.insideRule()) {
             view.ifPresent(found -> metadata.reportRuleTable(found.table()));
         }
         return view;
+    }
+
+    /** Stored rows that are used because a table is unchanged are a read of that table, in the version of the statement's other references. */
+    @Override
+    public Optional<Table> loadTable(Metadata metadata, TableName name) {
+        Optional<Table> table =
+                tables.computeIfAbsent(new TableKey(name, null), _ -> SourceLoader.UNCACHED.loadTable(metadata, name));
+        table.ifPresent(readTables::add);
+        return table;
+    }
+
+    @Override
+    public Optional<MaterializedView.Stored> loadMaterializedView(Metadata metadata, TableName name) {
+        return materializedViews.computeIfAbsent(name, metadata.getMaterializedViews()::findView);
     }
 
     /** Returns the collector of all that the analysis uses from now on. */
@@ -186,18 +200,14 @@ public final class AnalysisContext {
     /** Returns the overloads of a stored function that the user may call, in the same version for all calls of the statement. */
     public List<StoredFunctions.Definition> findFunctions(TableName name) {
         Metadata metadata = getResolver().metadata();
-        if (!metadata.canCallFunctions(name.getSchemaName())) {
-            return List.of();
-        }
-        List<StoredFunctions.Definition> overloads =
-                functions.computeIfAbsent(name, metadata.getFunctions()::listOverloads);
+        List<StoredFunctions.Definition> overloads = metadata.canCallFunctions(name.getSchemaName())
+                ? functions.computeIfAbsent(name, metadata.getFunctions()::listOverloads)
+                : List.of();
         if (!overloads.isEmpty() && !metadata.withReader(null).canCallFunctions(name.getSchemaName())) {
             // A plan or an error would show the body.
             privilegedReadCount++;
         }
-        if (!overloads.isEmpty()) {
-            recordSource(sources -> sources.addStoredFunction(metadata, name, overloads));
-        }
+        recordSource(sources -> sources.addStoredFunction(metadata, name, overloads));
         return overloads;
     }
 
