@@ -15,6 +15,16 @@ public final class DirectoryConfig {
 
     public static final ConfigKey<Path> GROUP_FILE = ConfigKey.ofPath(
             "security.group-file", null, "File of group:user,user lines. It is reloaded when it changes.");
+    public static final ConfigKey<String> OAUTH2_GROUPS_FIELD = ConfigKey.ofString(
+            "gateway.oauth2.groups-field", null, "Claim with the user's groups. Set it on the coordinators too.");
+    public static final ConfigKey<String> JWT_GROUPS_FIELD = ConfigKey.ofString(
+            "gateway.jwt.groups-field",
+            null,
+            "Claim of a token with the user's groups. Set it on the coordinators too.");
+    static final ConfigKey<Boolean> HAS_ALL_GROUPS = ConfigKey.ofBoolean(
+            "security.directory-has-all-groups",
+            "false",
+            "Whether LDAP and the group file list every membership that restricts a user, so that they suffice without a groups claim.");
     public static final ConfigKey<String> LDAP_URL =
             ConfigKey.ofString("security.ldap.url", null, "Address of the LDAP server, as ldaps://HOST:PORT.");
     static final ConfigKey<Boolean> ALLOW_INSECURE = ConfigKey.ofBoolean(
@@ -61,6 +71,9 @@ public final class DirectoryConfig {
 
     public static final List<ConfigKey<?>> KEYS = List.of(
             GROUP_FILE,
+            OAUTH2_GROUPS_FIELD,
+            JWT_GROUPS_FIELD,
+            HAS_ALL_GROUPS,
             LDAP_URL,
             ALLOW_INSECURE,
             TRUST_STORE,

@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPException;
@@ -18,16 +20,21 @@ import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Verifies passwords and lists groups in LDAP, and caches both. */
 final class LdapDirectory {
+    private static final Logger LOG = LoggerFactory.getLogger(LdapDirectory.class);
     private static final int MAX_CACHED_USER_COUNT = 10_000;
 
     /**
@@ -109,17 +116,44 @@ final class LdapDirectory {
     }
 
     private boolean bindUser(LDAPConnection connection, String user, String password) throws LDAPException {
-        Optional<String> filter = loginFilter.map(pattern -> pattern.replace(DirectoryConfig.USER_PLACEHOLDER, user));
         if (bindPatterns.isEmpty()) {
             bindServiceAccount(connection);
-            List<String> names = searchUsers(connection, filter.orElseThrow());
-            return names.size() == 1 && tryBind(connection, names.getFirst(), password);
+            List<String> names = searchLoginEntries(connection, user);
+            return names.size() == 1
+                    && tryBind(connection, names.getFirst(), password)
+                    && canFindGroups(connection, user, names.getFirst());
         }
         for (String pattern : bindPatterns) {
-            if (tryBind(connection, pattern.replace(DirectoryConfig.USER_PLACEHOLDER, user), password)) {
-                return filter.isEmpty() || searchUsers(connection, filter.get()).size() == 1;
+            String name = pattern.replace(DirectoryConfig.USER_PLACEHOLDER, user);
+            if (tryBind(connection, name, password)) {
+                return (loginFilter.isEmpty()
+                                || searchLoginEntries(connection, user).size() == 1)
+                        && canFindGroups(connection, user, name);
             }
         }
+        return false;
+    }
+
+    /**
+     * A user would otherwise get no groups, or those of another entry, and so skip the rules that restrict them.
+     *
+     * @param boundName a distinguished name, or a login name of Active Directory
+     */
+    private boolean canFindGroups(LDAPConnection connection, String user, String boundName) throws LDAPException {
+        if (!hasGroups()) {
+            return true;
+        }
+        Optional<String> entry = findMemberEntry(connection, user);
+        if (entry.isPresent() && (!DN.isValidDN(boundName) || DN.equals(boundName, entry.get()))) {
+            return true;
+        }
+        LOG.warn(
+                "Refused the login of user {} as {}, because the search for its groups finds {}. Correct {} or {}",
+                user,
+                boundName,
+                entry.orElse("no entry"),
+                DirectoryConfig.USER_BASE_DN.name(),
+                DirectoryConfig.USER_SEARCH_FILTER.name());
         return false;
     }
 
@@ -153,7 +187,16 @@ final class LdapDirectory {
                 .toList();
     }
 
-    private List<String> searchGroups(LDAPConnection connection, String user) throws LDAPException {
+    private List<String> searchLoginEntries(LDAPConnection connection, String user) throws LDAPException {
+        return loginFilter.isEmpty()
+                ? List.of()
+                : searchUsers(
+                        connection,
+                        loginFilter.get().replace(DirectoryConfig.USER_PLACEHOLDER, Filter.encodeValue(user)));
+    }
+
+    /** Binds the service account, and returns the distinguished name by which groups list {@code user}, which can be an alias for logins. */
+    private Optional<String> findMemberEntry(LDAPConnection connection, String user) throws LDAPException {
         bindServiceAccount(connection);
         List<String> names = searchUsers(
                 connection,
@@ -161,18 +204,38 @@ final class LdapDirectory {
                         .get(DirectoryConfig.USER_SEARCH_FILTER)
                         .replace(DirectoryConfig.SEARCH_PLACEHOLDER, Filter.encodeValue(user)));
         if (names.isEmpty()) {
-            return List.of();
+            names = searchLoginEntries(connection, user);
         }
         if (names.size() > 1) {
             throw new LDAPException(
                     ResultCode.SIZE_LIMIT_EXCEEDED, "User %s has %d entries".formatted(user, names.size()));
         }
+        return names.stream().findFirst();
+    }
+
+    /** Returns every name of each group that contains the user, also through other groups. Each level of nesting takes one search. */
+    private List<String> searchGroups(LDAPConnection connection, String user) throws LDAPException {
         String nameAttribute = configuration.get(DirectoryConfig.GROUP_NAME_ATTRIBUTE);
-        String filter = "(%s=%s)"
-                .formatted(configuration.get(DirectoryConfig.MEMBER_ATTRIBUTE), Filter.encodeValue(names.getFirst()));
-        return searchEntries(connection, configuration.get(DirectoryConfig.GROUP_BASE_DN), filter, nameAttribute)
-                .map(entry -> entry.getAttributeValue(nameAttribute))
-                .filter(Objects::nonNull)
-                .toList();
+        String memberAttribute = configuration.get(DirectoryConfig.MEMBER_ATTRIBUTE);
+        Set<String> visitedEntries = new HashSet<>();
+        List<String> groups = new ArrayList<>();
+        List<String> members = findMemberEntry(connection, user).stream().toList();
+        while (!members.isEmpty()) {
+            Filter filter = Filter.createORFilter(
+                    Lists.transform(members, member -> Filter.createEqualityFilter(memberAttribute, member)));
+            List<SearchResultEntry> entries = searchEntries(
+                            connection,
+                            configuration.get(DirectoryConfig.GROUP_BASE_DN),
+                            filter.toString(),
+                            nameAttribute)
+                    .filter(entry -> visitedEntries.add(entry.getDN()))
+                    .toList();
+            // The server returns only the name attribute, but under its own name for it, and with its subtypes.
+            entries.stream()
+                    .flatMap(entry -> entry.getAttributes().stream())
+                    .forEach(attribute -> Collections.addAll(groups, attribute.getValues()));
+            members = Lists.transform(entries, SearchResultEntry::getDN);
+        }
+        return List.copyOf(groups);
     }
 }

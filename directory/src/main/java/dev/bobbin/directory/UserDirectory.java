@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class UserDirectory {
     private final @Nullable Supplier<ImmutableSetMultimap<String, String>> fileGroupsByUser;
     private final @Nullable LdapDirectory ldap;
+    private final boolean hasGroupClaims;
+    private final boolean hasAllGroups;
 
     public UserDirectory(Configuration configuration) {
         fileGroupsByUser = configuration.find(DirectoryConfig.GROUP_FILE).isEmpty()
@@ -29,6 +31,15 @@ public final class UserDirectory {
                         && configuration.find(DirectoryConfig.GROUP_BASE_DN).isEmpty()
                 ? null
                 : new LdapDirectory(configuration);
+        hasGroupClaims = configuration.find(DirectoryConfig.OAUTH2_GROUPS_FIELD).isPresent()
+                || configuration.find(DirectoryConfig.JWT_GROUPS_FIELD).isPresent();
+        hasAllGroups = configuration.get(DirectoryConfig.HAS_ALL_GROUPS)
+                || (!hasGroupClaims && (fileGroupsByUser != null || (ldap != null && ldap.hasGroups())));
+    }
+
+    /** Returns whether a claim of tokens is a source of groups. */
+    public boolean hasGroupClaims() {
+        return hasGroupClaims;
     }
 
     public boolean hasPasswords() {
@@ -39,19 +50,19 @@ public final class UserDirectory {
         return ldap != null && ldap.hasPasswords() && ldap.verifyPassword(user, password);
     }
 
-    /** Adds the user's groups from the file and LDAP, and sorts them. Unknown groups stay unknown if neither is configured. */
+    /** Adds the user's groups from the file and LDAP, and sorts them. Unknown groups stay unknown unless those sources have all. */
     public UserIdentity addGroups(UserIdentity identity) {
         SortedSet<String> groups = new TreeSet<>(identity.getKnownGroups());
-        boolean isKnown = identity.groups() != null;
         if (fileGroupsByUser != null) {
             groups.addAll(listFileGroups(fileGroupsByUser.get(), identity.user()));
-            isKnown = true;
+        }
+        if (identity.groups() == null && !hasAllGroups) {
+            return identity;
         }
         if (ldap != null && ldap.hasGroups()) {
             groups.addAll(ldap.listGroups(identity.user()));
-            isKnown = true;
         }
-        return isKnown ? new UserIdentity(identity.user(), List.copyOf(groups)) : identity;
+        return new UserIdentity(identity.user(), List.copyOf(groups));
     }
 
     /** Another spelling of a listed user may be the same person, who must not lose restricting groups, or another, who must not gain them. */

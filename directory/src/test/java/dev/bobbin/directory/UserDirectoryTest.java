@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,52 @@ class UserDirectoryTest {
     }
 
     @Test
+    void directoryDoesNotReplaceAGroupsClaimByDefault() {
+        properties.put("security.ldap.group-base-dn", "dc=test");
+        assertThat(listGroups(createDirectory("gateway.jwt.groups-field", "groups"), "alice"))
+                .isNull();
+        assertThat(listGroups(createDirectory("security.directory-has-all-groups", "true"), "alice"))
+                .containsExactly("analysts");
+    }
+
+    @Test
+    void aliasHasTheGroupsOfItsEntry() {
+        properties.put("security.ldap.group-base-dn", "dc=test");
+        UserDirectory directory =
+                createDirectory("security.ldap.group-auth-pattern", "(|(uid=${USER})(title=${USER}))");
+        assertThat(directory.verifyPassword("analyst", "alice-secret")).isTrue();
+        assertThat(listGroups(directory, "analyst")).containsExactly("analysts");
+        assertThat(listGroups(directory, "ana*")).isEmpty();
+    }
+
+    @Test
+    void refusesALoginWhoseEntryTheSearchForGroupsMisses() throws LDAPException, LDIFException {
+        server.add("dn: ou=other,dc=test", "ou: other");
+        server.add("dn: uid=bob,ou=other,dc=test", "uid: bob", "userPassword: other-secret");
+        properties.put("security.ldap.group-base-dn", "dc=test");
+        properties.put("security.ldap.user-base-dn", "ou=other,dc=test");
+        UserDirectory directory = createDirectory("security.ldap.user-bind-pattern", BIND_PATTERN);
+        assertThat(directory.verifyPassword("bob", "other-secret")).isTrue();
+        assertThat(directory.verifyPassword("bob", "bob-secret")).isFalse();
+        assertThat(directory.verifyPassword("alice", "alice-secret")).isFalse();
+    }
+
+    @Test
+    void listsEveryNameOfAGroup() throws LDAPException, LDIFException {
+        server.add("dn: cn=contractors,dc=test", "cn: temps", "cn: contractors", "member: uid=bob,dc=test");
+        assertThat(listGroups(createDirectory("security.ldap.group-base-dn", "dc=test"), "bob"))
+                .containsExactly("contractors", "temps");
+    }
+
+    @Test
+    void followsNestedGroupsThroughACycle() throws LDAPException, LDIFException {
+        server.add("dn: cn=inner,dc=test", "cn: inner", "member: cn=analysts,dc=test", "member: cn=outer,dc=test");
+        server.add("dn: cn=outer,dc=test", "cn: outer", "member: cn=inner,dc=test");
+        assertThat(listGroups(createDirectory("security.ldap.group-base-dn", "dc=test"), "alice"))
+                .containsExactly("analysts", "inner", "outer");
+    }
+
+    @Test
     void outageFailsWhatIsNotCached() {
         properties.put("security.ldap.user-bind-pattern", BIND_PATTERN);
         UserDirectory directory = createDirectory("security.ldap.group-base-dn", "dc=test");
@@ -118,5 +165,9 @@ class UserDirectoryTest {
     private UserDirectory createDirectory(String key, String value) {
         properties.put(key, value);
         return new UserDirectory(Configuration.of(properties));
+    }
+
+    private static @Nullable List<String> listGroups(UserDirectory directory, String user) {
+        return directory.addGroups(new UserIdentity(user, null)).groups();
     }
 }

@@ -230,7 +230,12 @@ class TableRestrictionTest {
     void unknownGroupsGiveOnlyWhatEveryGroupHas() {
         Session session = createSession(null);
         assertThat(runQuery(session, "SELECT count(*) FROM numbers")).isEqualTo("[[4]]");
-        for (String sql : List.of("TABLE staff", "TABLE staff_view", "TABLE grants", "DROP TABLE numbers")) {
+        for (String sql : List.of(
+                "TABLE staff",
+                "TABLE staff_view",
+                "TABLE grants",
+                "DROP TABLE numbers",
+                "SELECT try(current_groups())")) {
             assertDenied(session, sql);
         }
     }

@@ -46,9 +46,20 @@ public record ResourceGroup(
         return Math.min(maxSpoolBytes, maxSpoolBytesPerUser);
     }
 
+    /** Raises PERMISSION_DENIED if the result depends on unknown groups. */
     boolean matches(Session session) {
+        if (!matchesOtherSelectors(session)) {
+            return false;
+        }
+        if (userGroup == null) {
+            return true;
+        }
+        session.getIdentity().checkGroupsAreKnown("the userGroup of resource group '%s'".formatted(name));
+        return session.getIdentity().hasGroup(userGroup);
+    }
+
+    private boolean matchesOtherSelectors(Session session) {
         return (user == null || user.matcher(session.user()).matches())
-                && (userGroup == null || session.getIdentity().hasGroup(userGroup))
                 && (source == null
                         || source.matcher(Objects.toString(session.source(), ""))
                                 .matches())

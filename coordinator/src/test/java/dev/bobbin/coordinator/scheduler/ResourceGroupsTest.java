@@ -1,8 +1,10 @@
 package dev.bobbin.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.session.Session;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SessionHeaders;
 import java.io.IOException;
@@ -16,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ResourceGroupsTest {
     @ParameterizedTest
-    @CsvSource({"'staff,sales',reports", "presales,default", ",default"})
+    @CsvSource({"'staff,sales',reports", "presales,default", "'',default"})
     void selectsByUserGroup(String userGroups, String expectedName, @TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("groups.json"), """
                 [{"name": "reports", "userGroup": "finance|sales"}]""");
@@ -28,5 +30,7 @@ class ResourceGroupsTest {
         assertThat(groups.selectGroup(SessionHeaders.parseSession(headers, 0, 0))
                         .name())
                 .isEqualTo(expectedName);
+        Session withoutGroups = SessionHeaders.parseSession(headers, 0, 0).withGroups(null);
+        assertThatThrownBy(() -> groups.selectGroup(withoutGroups)).hasMessageContaining("which are unknown");
     }
 }

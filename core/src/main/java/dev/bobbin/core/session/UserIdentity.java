@@ -1,5 +1,7 @@
 package dev.bobbin.core.session;
 
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +10,16 @@ import org.jspecify.annotations.Nullable;
 public record UserIdentity(String user, @Nullable List<String> groups) {
     public List<String> getKnownGroups() {
         return groups == null ? List.of() : groups;
+    }
+
+    /** Raises PERMISSION_DENIED if the groups, which {@code consumer} needs, are unknown. */
+    public void checkGroupsAreKnown(String consumer) {
+        if (groups == null) {
+            throw new BobbinException(
+                    StandardErrorCode.PERMISSION_DENIED,
+                    "Access Denied: %s needs the groups of user '%s', which are unknown without a token that has the groups claim. See docs/login.md#unknown-groups"
+                            .formatted(consumer, user));
+        }
     }
 
     /** Returns whether {@code pattern} matches the whole name of a known group. */

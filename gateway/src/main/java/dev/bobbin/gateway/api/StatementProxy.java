@@ -263,6 +263,7 @@ public final class StatementProxy {
         }
         queue.awaitRefresh(arrivalNanoTime);
         StatementRoute route = dispatcher.selectRoute(statement);
+        route.rules().checkSelection(statement.session(), statement.getRequestedGroup());
         if (queue.hasPrecedingQueryOfLimitedUser(route)
                 || (settings.isStoreAvailable() && queue.hasPrecedingQuery(route))) {
             return new DispatchResult.Deferred(QueryQueue.PRECEDING_QUERIES_REASON, false);

@@ -91,8 +91,10 @@ public final class GatewayConfig {
             ConfigKey.ofString("gateway.jwt.audience", "bobbin", "Required aud claim of a token.");
     public static final ConfigKey<String> JWT_PRINCIPAL_FIELD =
             ConfigKey.ofString("gateway.jwt.principal-field", "sub", "Claim of a token with the user's name.");
-    public static final ConfigKey<String> JWT_GROUPS_FIELD =
-            ConfigKey.ofString("gateway.jwt.groups-field", null, "Claim of a token with the user's groups.");
+    public static final ConfigKey<Boolean> JWT_OMITS_EMPTY_GROUPS = ConfigKey.ofBoolean(
+            "gateway.jwt.omits-empty-groups",
+            "false",
+            "Whether every token of a user with a group has the groups claim, so that its absence means no groups instead of unknown ones.");
     public static final ConfigKey<Boolean> ALLOW_INSECURE = ConfigKey.ofBoolean(
             "gateway.allow-insecure",
             "false",
@@ -123,7 +125,7 @@ public final class GatewayConfig {
             JWT_ISSUER,
             JWT_AUDIENCE,
             JWT_PRINCIPAL_FIELD,
-            JWT_GROUPS_FIELD,
+            JWT_OMITS_EMPTY_GROUPS,
             ALLOW_INSECURE);
 
     private GatewayConfig() {}

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import dev.bobbin.core.config.ConfigKey;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /** Configuration keys of OpenID Connect. The names after the prefix are Trino's. */
@@ -25,8 +26,14 @@ public final class OpenIdConfig {
             createListKey("gateway.oauth2.scopes", "openid", "Comma-separated scopes that a login requests.");
     public static final ConfigKey<String> PRINCIPAL_FIELD =
             ConfigKey.ofString("gateway.oauth2.principal-field", "sub", "Claim with the user's name.");
-    public static final ConfigKey<String> GROUPS_FIELD =
-            ConfigKey.ofString("gateway.oauth2.groups-field", null, "Claim with the user's groups.");
+    public static final ConfigKey<Boolean> OMITS_EMPTY_GROUPS = ConfigKey.ofBoolean(
+            "gateway.oauth2.omits-empty-groups",
+            "false",
+            "Whether every token of a user with a group has the groups claim, so that its absence means no groups instead of unknown ones.");
+    public static final ConfigKey<Duration> EXPIRED_TOKEN_GRACE_PERIOD = ConfigKey.ofDuration(
+            "gateway.oauth2.expired-token-grace-period",
+            "15m",
+            "How long after its expiry a token can still read the result of a submitted statement.");
     public static final ConfigKey<List<String>> ADDITIONAL_AUDIENCES = createListKey(
             "gateway.oauth2.additional-audiences",
             "",
@@ -46,7 +53,8 @@ public final class OpenIdConfig {
             CLIENT_SECRET,
             SCOPES,
             PRINCIPAL_FIELD,
-            GROUPS_FIELD,
+            OMITS_EMPTY_GROUPS,
+            EXPIRED_TOKEN_GRACE_PERIOD,
             ADDITIONAL_AUDIENCES,
             USE_USER_INFO,
             TRUST_STORE);

@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.login;
 
+import com.google.common.primitives.Ints;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -16,6 +17,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.UserIdentity;
+import dev.bobbin.directory.DirectoryConfig;
 import dev.bobbin.gateway.config.GatewayConfig;
 import java.text.ParseException;
 import java.time.Duration;
@@ -31,7 +33,7 @@ public final class JwtVerifier {
     private static final Logger LOG = LoggerFactory.getLogger(JwtVerifier.class);
 
     /** How long after its expiry a token still identifies the client of a running statement. */
-    static final Duration MAX_EXPIRED_AGE = Duration.ofDays(7);
+    public static final Duration MAX_EXPIRED_AGE = Duration.ofDays(7);
 
     private final JWSKeySelector<SecurityContext> keySelector;
     private final String issuer;
@@ -62,7 +64,9 @@ public final class JwtVerifier {
                     Set.of(configuration.get(GatewayConfig.JWT_AUDIENCE)),
                     new ClaimMapping(
                             configuration.get(GatewayConfig.JWT_PRINCIPAL_FIELD),
-                            configuration.find(GatewayConfig.JWT_GROUPS_FIELD).orElse(null)));
+                            configuration.find(DirectoryConfig.JWT_GROUPS_FIELD).orElse(null),
+                            configuration.get(GatewayConfig.JWT_OMITS_EMPTY_GROUPS),
+                            Set.of()));
         } catch (ParseException e) {
             throw new IllegalArgumentException("expected a JSON Web Key Set: " + e.getMessage(), e);
         }
@@ -75,9 +79,9 @@ public final class JwtVerifier {
                 .flatMap(claimMapping::findIdentity);
     }
 
-    /** Returns the user of a token that has expired within {@code MAX_EXPIRED_AGE} and is otherwise valid. */
-    public Optional<UserIdentity> verifyExpired(String token) {
-        return readClaims(token, Math.toIntExact(MAX_EXPIRED_AGE.toSeconds()))
+    /** Returns the user of a token that has expired within {@code maxAge} and is otherwise valid. */
+    public Optional<UserIdentity> verifyExpired(String token, Duration maxAge) {
+        return readClaims(token, Ints.saturatedCast(maxAge.toSeconds()))
                 .filter(claims -> claims.getExpirationTime().toInstant().isBefore(Instant.now()))
                 .map(JWTClaimsSet::getClaims)
                 .flatMap(claimMapping::findIdentity);

@@ -1,5 +1,7 @@
 package dev.bobbin.gateway.login;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.gateway.login.OpenIdLogin.LoginLink;
 import dev.bobbin.gateway.login.OpenIdLogin.LoginPoll;
@@ -16,6 +18,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.util.Fields;
+import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +36,9 @@ public final class LoginRoutes {
     /** The last response of the token endpoint in Trino's protocol. */
     record LoginResult(@Nullable String token, @Nullable String error) {}
 
+    /** The hidden field of the {@link ConfirmationPage}, which only the browser with the cookie {@code browserId} gets. */
+    record LoginConfirmation(String loginId, String browserId, String token) {}
+
     private final OpenIdLogin login;
     private final RecordCipher cipher;
     private final PendingLogins pendingLogins;
@@ -45,6 +52,7 @@ public final class LoginRoutes {
     public void addTo(Routes routes) {
         routes.add("GET", OpenIdLogin.INITIATE_PATH + "{secret}", reportOutages(this::initiateLogin));
         routes.add("GET", OpenIdLogin.CALLBACK_PATH, reportOutages(this::completeLogin));
+        routes.add("POST", ConfirmationPage.FORM_PATH, reportOutages(this::confirmLogin));
         routes.add("GET", OpenIdLogin.TOKEN_PATH + "{secret}", this::pollToken);
         routes.add("DELETE", OpenIdLogin.TOKEN_PATH + "{secret}", reportOutages(this::deleteToken));
         routes.add(
@@ -63,30 +71,60 @@ public final class LoginRoutes {
     private HttpReply completeLogin(HttpCall call) {
         LoginAttempt attempt = call.findQueryParameter("state")
                 .flatMap(state -> cipher.decryptRecord(state, LoginAttempt.class))
-                .filter(value -> login.getBrowserCookie(call).findValue().equals(Optional.of(value.browserId())))
+                .filter(value -> isFromBrowser(call, value.browserId()))
                 .orElseThrow(LoginRoutes::createExpiryError);
         Optional<String> code = call.findQueryParameter("code");
         Optional<LoginSession> session =
                 code.flatMap(value -> login.getProvider().redeemCode(value, attempt));
         session.ifPresent(
                 value -> LOG.info("User {} has logged in", value.identity().user()));
-        String token = session.map(login::createToken).orElse(null);
-        String error = code.isEmpty()
-                ? "The OpenID provider has refused the login"
-                : "The login has failed. The gateway's log has the reason";
-        if (attempt.loginId() != null) {
-            pendingLogins.saveResult(
-                    attempt.loginId(),
-                    cipher.encryptRecord(
-                            new LoginResult(token, token == null ? error : null), OpenIdLogin.LOGIN_TIMEOUT));
+        String loginId = attempt.loginId();
+        if (session.isEmpty()) {
+            return refuseLogin(
+                    loginId,
+                    code.isEmpty()
+                            ? "The OpenID provider has refused the login"
+                            : "The login has failed. The gateway's log has the reason");
         }
-        if (token == null) {
-            return HttpReply.ofText(HttpStatus.FORBIDDEN_403, error);
+        String token = login.createToken(session.get());
+        if (loginId == null) {
+            return login.getSessionCookie(call)
+                    .setValue(OpenIdLogin.createRedirect(HttpStatus.SEE_OTHER_303, attempt.returnPath()), token);
         }
-        return attempt.loginId() == null
-                ? login.getSessionCookie(call)
-                        .setValue(OpenIdLogin.createRedirect(HttpStatus.SEE_OTHER_303, attempt.returnPath()), token)
-                : HttpReply.ofText(HttpStatus.OK_200, "Your client is logged in to Bobbin. You can close this window.");
+        // Somebody else can have sent the link, and the provider may log in the user without a form.
+        return ConfirmationPage.createReply(
+                session.get().identity().user(),
+                cipher.encryptRecord(
+                        new LoginConfirmation(loginId, attempt.browserId(), token), OpenIdLogin.LOGIN_TIMEOUT));
+    }
+
+    private HttpReply confirmLogin(HttpCall call) throws InterruptedException {
+        Fields form = new Fields();
+        UrlEncoded.decodeTo(call.readBody(), form::add, UTF_8);
+        LoginConfirmation confirmation = Optional.ofNullable(form.getValue(ConfirmationPage.SECRET_FIELD))
+                .flatMap(secret -> cipher.decryptRecord(secret, LoginConfirmation.class))
+                .filter(value -> isFromBrowser(call, value.browserId()))
+                .orElseThrow(LoginRoutes::createExpiryError);
+        if (!"true".equals(form.getValue(ConfirmationPage.ALLOW_FIELD))) {
+            return refuseLogin(confirmation.loginId(), "The user has denied the login");
+        }
+        saveResult(confirmation.loginId(), new LoginResult(confirmation.token(), null));
+        return HttpReply.ofText(HttpStatus.OK_200, "Your client is logged in to Bobbin. You can close this window.");
+    }
+
+    private HttpReply refuseLogin(@Nullable String loginId, String error) {
+        if (loginId != null) {
+            saveResult(loginId, new LoginResult(null, error));
+        }
+        return HttpReply.ofText(HttpStatus.FORBIDDEN_403, error);
+    }
+
+    private void saveResult(String loginId, LoginResult result) {
+        pendingLogins.saveResult(loginId, cipher.encryptRecord(result, OpenIdLogin.LOGIN_TIMEOUT));
+    }
+
+    private boolean isFromBrowser(HttpCall call, String browserId) {
+        return login.getBrowserCookie(call).findValue().equals(Optional.of(browserId));
     }
 
     private HttpReply pollToken(HttpCall call) throws InterruptedException {

@@ -67,12 +67,14 @@ public final class OpenIdLogin {
         return getSessionCookie(call).findValue();
     }
 
-    /** Returns the user of a token from a login, or of the provider's access token. */
-    public Optional<UserIdentity> verifyToken(String token, boolean acceptsExpired) {
+    /** Returns the user of a token from a login, or of the provider's access token. It may have expired within {@code maxExpiredAge}. */
+    public Optional<UserIdentity> verifyToken(String token, Duration maxExpiredAge) {
         Optional<LoginSession> session = cipher.decryptRecord(token, LoginSession.class);
         return session.isPresent()
-                ? session.filter(value -> acceptsExpired || !value.hasExpired()).map(LoginSession::identity)
-                : provider.verifyAccessToken(token, acceptsExpired);
+                ? session.filter(value ->
+                                System.currentTimeMillis() - value.expiryEpochMillis() < maxExpiredAge.toMillis())
+                        .map(LoginSession::identity)
+                : provider.verifyAccessToken(token, maxExpiredAge);
     }
 
     /** Returns the reply that replaces an expired {@code token} without the user's help, if the provider agrees. */
@@ -157,7 +159,7 @@ public final class OpenIdLogin {
         }
         try {
             // A cached successor may have expired too.
-            return renewals.get(session, _ -> provider.refreshSession(refreshToken))
+            return renewals.get(session, _ -> provider.refreshSession(refreshToken, session.identity()))
                     .join()
                     .flatMap(successor -> successor.hasExpired() ? renewSession(successor) : Optional.of(successor));
         } catch (CompletionException e) {

@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.login;
 
+import com.google.common.collect.Sets;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -49,6 +50,7 @@ import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.session.UserIdentity;
+import dev.bobbin.directory.DirectoryConfig;
 import dev.bobbin.directory.DirectoryErrorCode;
 import dev.bobbin.directory.TrustStores;
 import dev.bobbin.gateway.config.OpenIdConfig;
@@ -78,8 +80,8 @@ final class OpenIdProvider {
     private static final int MAX_KEY_SET_BYTES = 1 << 20;
     private static final Duration DEFAULT_TOKEN_LIFETIME = Duration.ofMinutes(5);
 
-    /** Providers rename or omit these scopes in a token response. */
-    private static final Set<String> STANDARD_SCOPES = Set.of("openid", "profile", "email", "offline_access");
+    /** No claim depends on these scopes, and providers omit them in a token response. */
+    private static final Set<String> PROTOCOL_SCOPES = Set.of("openid", "offline_access");
 
     private record Discovery(OIDCProviderMetadata metadata, JWSKeySelector<SecurityContext> keySelector) {}
 
@@ -102,7 +104,9 @@ final class OpenIdProvider {
         audiences.add(clientId.getValue());
         claimMapping = new ClaimMapping(
                 configuration.get(OpenIdConfig.PRINCIPAL_FIELD),
-                configuration.find(OpenIdConfig.GROUPS_FIELD).orElse(null));
+                configuration.find(DirectoryConfig.OAUTH2_GROUPS_FIELD).orElse(null),
+                configuration.get(OpenIdConfig.OMITS_EMPTY_GROUPS),
+                Sets.difference(Set.copyOf(scope.toStringList()), PROTOCOL_SCOPES));
         usesUserInfo = configuration.get(OpenIdConfig.USE_USER_INFO);
         socketFactory = TrustStores.createSocketFactory(
                 configuration.find(OpenIdConfig.TRUST_STORE).orElse(null));
@@ -133,16 +137,20 @@ final class OpenIdProvider {
                 null);
     }
 
-    /** Returns empty if the provider has ended the session. */
-    Optional<LoginSession> refreshSession(String refreshToken) {
-        return requestSession(new RefreshTokenGrant(new RefreshToken(refreshToken)), null, refreshToken);
+    /** Returns empty if the provider has ended the session, or no longer tells the groups that {@code previous} has, which a login may. */
+    Optional<LoginSession> refreshSession(String refreshToken, UserIdentity previous) {
+        return requestSession(new RefreshTokenGrant(new RefreshToken(refreshToken)), null, refreshToken)
+                .flatMap(session ->
+                        previous.groups() != null && session.identity().groups() == null
+                                ? refuseLogin("the renewal lacks the claim " + claimMapping.groupsField())
+                                : Optional.of(session));
     }
 
-    /** Verifies an access token that a client has obtained itself. */
-    Optional<UserIdentity> verifyAccessToken(String token, boolean acceptsExpired) {
+    /** Verifies an access token that a client has obtained itself, and that may have expired within {@code maxExpiredAge}. */
+    Optional<UserIdentity> verifyAccessToken(String token, Duration maxExpiredAge) {
         JwtVerifier verifier =
                 new JwtVerifier((header, _) -> selectKeys(header), issuer.getValue(), audiences, claimMapping);
-        return verifier.verify(token).or(() -> acceptsExpired ? verifier.verifyExpired(token) : Optional.empty());
+        return verifier.verify(token).or(() -> verifier.verifyExpired(token, maxExpiredAge));
     }
 
     private List<? extends Key> selectKeys(JWSHeader header) {
@@ -217,21 +225,16 @@ final class OpenIdProvider {
             }
             userInfo.forEach(claims::putIfAbsent);
         }
-        // A user can remove a scope from the URL of the login, and with it the groups that restrict them.
-        if (!claimMapping.hasAllClaims(claims)
-                && accessToken.getScope() != null
-                && !scope.toStringList().stream()
-                        .allMatch(name -> STANDARD_SCOPES.contains(name)
-                                || accessToken.getScope().contains(name))) {
-            return refuseLogin(
-                    "a claim is missing, and the provider granted only the scopes " + accessToken.getScope());
+        if (accessToken.getScope() != null) {
+            claims.put(ClaimMapping.SCOPE_CLAIM, accessToken.getScope().toStringList());
         }
         String refreshToken = tokens.getRefreshToken() == null
                 ? previousRefreshToken
                 : tokens.getRefreshToken().getValue();
         Duration lifetime =
                 accessToken.getLifetime() > 0 ? Duration.ofSeconds(accessToken.getLifetime()) : DEFAULT_TOKEN_LIFETIME;
-        return claimMapping
+        // A provider may have the groups only in the ID token.
+        return (tokens.getIDToken() == null ? claimMapping.requireGroupsClaim() : claimMapping)
                 .findIdentity(claims)
                 .map(identity ->
                         new LoginSession(identity, refreshToken, System.currentTimeMillis() + lifetime.toMillis()))

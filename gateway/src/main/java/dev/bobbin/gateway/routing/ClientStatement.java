@@ -114,7 +114,7 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
     }
 
     @Nullable
-    String getRequestedGroup() {
+    public String getRequestedGroup() {
         return headers.stream()
                 .filter(header -> header.name().equalsIgnoreCase(ProtocolHeaders.ROUTING_GROUP)
                         && !header.value().isBlank())

@@ -37,8 +37,12 @@ public record RoutingRules(List<Rule> rules, List<UserLimit> userLimits) {
         }
 
         boolean matches(Session session, @Nullable String groupHeader) {
+            return matchesOtherConditions(session, groupHeader)
+                    && (userGroup == null || session.getIdentity().hasGroup(Pattern.compile(userGroup)));
+        }
+
+        private boolean matchesOtherConditions(Session session, @Nullable String groupHeader) {
             return matchesValue(user, session.user())
-                    && (userGroup == null || session.getIdentity().hasGroup(Pattern.compile(userGroup)))
                     && matchesValue(source, session.source())
                     && matchesValue(requestedGroup, groupHeader)
                     && (clientTag == null || session.clientTags().stream().anyMatch(tag -> tag.matches(clientTag)));
@@ -70,6 +74,15 @@ public record RoutingRules(List<Rule> rules, List<UserLimit> userLimits) {
                 .map(Rule::group)
                 .findFirst()
                 .orElse(requireNonNullElse(requestedGroup, ClusterDefinition.DEFAULT_GROUP));
+    }
+
+    /** Raises PERMISSION_DENIED if the result of {@link #selectGroup} depends on unknown groups. */
+    public void checkSelection(Session session, @Nullable String requestedGroup) {
+        rules.stream()
+                .filter(rule -> rule.matchesOtherConditions(session, requestedGroup))
+                .findFirst()
+                .filter(rule -> rule.userGroup() != null)
+                .ifPresent(_ -> session.getIdentity().checkGroupsAreKnown("the userGroup of a routing rule"));
     }
 
     public Optional<Integer> findUserLimit(String user) {

@@ -36,7 +36,6 @@ public final class Authenticator {
     private final Optional<OpenIdLogin> openIdLogin;
     private final CredentialVerifier verifier;
     private final Supplier<ImpersonationRules> impersonationRules;
-    private final boolean hasGroupClaims;
     private final UserRoles roles;
     private final CredentialReceipts receipts;
 
@@ -47,8 +46,6 @@ public final class Authenticator {
         verifier = new CredentialVerifier(configuration, directory, openIdLogin);
         impersonationRules =
                 verifier.isEnabled() ? ImpersonationRules.watch(configuration) : () -> ImpersonationRules.NONE;
-        hasGroupClaims = configuration.find(OpenIdConfig.GROUPS_FIELD).isPresent()
-                || configuration.find(GatewayConfig.JWT_GROUPS_FIELD).isPresent();
         roles = UserRoles.from(configuration);
         receipts = new CredentialReceipts(
                 configuration.find(SecurityConfig.SHARED_SECRET).orElse(""));
@@ -103,9 +100,12 @@ public final class Authenticator {
 
     /** Like {@link #authenticate}, but also identifies a client whose credentials have expired or were revoked while it polled. */
     public PollingClient identifyPollingClient(HttpCall call) throws InterruptedException {
-        Optional<Principal> validPrincipal = findValidPrincipal(call);
+        Optional<String> receiptUser = findReceiptUser(call);
+        // The removal of an impersonation rule revokes valid credentials for the statement's user.
+        Optional<Principal> validPrincipal = findValidPrincipal(call)
+                .filter(valid -> receiptUser.map(valid::hasAccess).orElse(true));
         Principal principal = validPrincipal
-                .or(() -> findReceiptUser(call).map(this::getPrincipal))
+                .or(() -> receiptUser.map(this::getPrincipal))
                 .or(() -> verifier.verifyExpiredToken(getAuthorization(call))
                         .map(identity -> applyImpersonation(identity, call)))
                 .orElseThrow(() -> createRefusal(call));
@@ -134,10 +134,13 @@ public final class Authenticator {
         }
         if (verifier.isEnabled()) {
             result.put(ProtocolHeaders.USER, user);
+            if (!user.equals(principal.user())) {
+                logImpersonation(principal.user(), user);
+            }
         }
         List<String> claimedGroups = user.equals(principal.user()) ? principal.claimedGroups() : null;
         List<String> groups = directory
-                .addGroups(new UserIdentity(user, hasGroupClaims ? claimedGroups : List.of()))
+                .addGroups(new UserIdentity(user, directory.hasGroupClaims() ? claimedGroups : List.of()))
                 .groups();
         return groups == null ? result : result.put(ProtocolHeaders.GROUPS, SessionHeaders.formatGroups(groups));
     }
@@ -197,9 +200,13 @@ public final class Authenticator {
             return new Principal(user, identity.groups(), isAdmin(user));
         }
         if (call.getMethod().equals("POST")) {
-            LOG.info("User {} acts as user {}", user, requested);
+            logImpersonation(user, requested);
         }
         return new Principal(requested, null, false);
+    }
+
+    private static void logImpersonation(String originalUser, String newUser) {
+        LOG.info("User {} acts as user {}", originalUser, newUser);
     }
 
     private Optional<String> findReceiptUser(HttpCall call) {

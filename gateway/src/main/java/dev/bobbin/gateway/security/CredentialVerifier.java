@@ -12,9 +12,11 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.session.UserIdentity;
 import dev.bobbin.directory.UserDirectory;
 import dev.bobbin.gateway.config.GatewayConfig;
+import dev.bobbin.gateway.config.OpenIdConfig;
 import dev.bobbin.gateway.login.JwtVerifier;
 import dev.bobbin.gateway.login.OpenIdLogin;
 import dev.bobbin.http.protocol.SessionHeaders;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -28,10 +30,12 @@ final class CredentialVerifier {
     private final Optional<Supplier<JwtVerifier>> keyFile;
     private final Optional<OpenIdLogin> openIdLogin;
     private final UserDirectory directory;
+    private final Duration gracePeriod;
 
     CredentialVerifier(Configuration configuration, UserDirectory directory, Optional<OpenIdLogin> openIdLogin) {
         this.directory = directory;
         this.openIdLogin = openIdLogin;
+        gracePeriod = configuration.get(OpenIdConfig.EXPIRED_TOKEN_GRACE_PERIOD);
         PasswordVerifier verifier = new PasswordVerifier();
         passwordFile = configuration
                 .find(GatewayConfig.PASSWORD_FILE)
@@ -54,7 +58,7 @@ final class CredentialVerifier {
     }
 
     /**
-     * @param isPoll whether the request is for the secret URL of a statement, which outlasts a token of OpenID Connect
+     * @param isPoll whether the request is for the secret URL of a statement, where a token of OpenID Connect has a grace period
      * @throws BobbinException if the LDAP server or the OpenID provider fails
      */
     Optional<UserIdentity> verifyCredentials(String authorization, boolean isPoll) throws InterruptedException {
@@ -71,12 +75,14 @@ final class CredentialVerifier {
         }
         return findCredentials(authorization, BEARER)
                 .flatMap(token -> keyFile.flatMap(file -> file.get().verify(token))
-                        .or(() -> openIdLogin.flatMap(login -> login.verifyToken(token, isPoll))));
+                        .or(() -> openIdLogin.flatMap(
+                                login -> login.verifyToken(token, isPoll ? gracePeriod : Duration.ZERO))));
     }
 
     Optional<UserIdentity> verifyExpiredToken(String authorization) {
         return findCredentials(authorization, BEARER)
-                .flatMap(token -> keyFile.flatMap(file -> file.get().verifyExpired(token)));
+                .flatMap(token -> keyFile.flatMap(file -> file.get().verifyExpired(token, JwtVerifier.MAX_EXPIRED_AGE))
+                        .or(() -> openIdLogin.flatMap(login -> login.verifyToken(token, JwtVerifier.MAX_EXPIRED_AGE))));
     }
 
     static Optional<String> findCredentials(String authorization, String scheme) {

@@ -1,7 +1,6 @@
 package dev.bobbin.gateway.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.Strings;
@@ -29,16 +28,23 @@ record ImpersonationRules(
 
     private static final Pattern GROUP_REFERENCE = Pattern.compile("\\$(\\d)");
 
-    /** @param newUser a regular expression, in which {@code $1} is the text of the first group of {@code originalUser} */
+    /**
+     * @param newUser a regular expression, in which {@code $1} is the text of the first group of {@code originalUser}
+     * @param allow a node, because Jackson binds an empty text like an omitted boolean
+     */
     record ImpersonationRule(
-            @JsonProperty("original_user") Pattern originalUser,
+            @JsonProperty("original_user") String originalUser,
             @JsonProperty("new_user") String newUser,
-            @Nullable Boolean allow) {
+            @Nullable JsonNode allow) {
         ImpersonationRule {
             checkArgument(
                     originalUser != null && newUser != null,
                     "an impersonation rule needs 'original_user' and 'new_user'");
-            int groupCount = originalUser.matcher("").groupCount();
+            checkArgument(
+                    allow == null || allow.asString().matches("true|false"),
+                    "'allow' is %s; expected true or false",
+                    allow);
+            int groupCount = Pattern.compile(originalUser).matcher("").groupCount();
             var _ = compilePattern(newUser, 0, index -> {
                 checkArgument(index <= groupCount, "'%s' has no group %s", originalUser, index);
                 return "";
@@ -46,13 +52,18 @@ record ImpersonationRules(
         }
 
         boolean isAllowing() {
-            return requireNonNullElse(allow, true);
+            return allow == null || allow.asBoolean();
         }
 
+        /** LDAP gives a user's groups to that name in any letter case, so a match that depends on case denies, and does not allow. */
         boolean matchesUsers(String original, String target) {
-            // LDAP gives a denied user's groups to that name in any letter case.
-            int flags = isAllowing() ? 0 : Pattern.CASE_INSENSITIVE;
-            Matcher matcher = originalUser.matcher(original);
+            boolean matchesExactly = matchesUsers(original, target, 0);
+            boolean matchesIgnoringCase = matchesUsers(original, target, Pattern.CASE_INSENSITIVE);
+            return isAllowing() ? matchesExactly && matchesIgnoringCase : matchesExactly || matchesIgnoringCase;
+        }
+
+        private boolean matchesUsers(String original, String target, int flags) {
+            Matcher matcher = Pattern.compile(originalUser, flags).matcher(original);
             return matcher.matches()
                     && compilePattern(newUser, flags, index -> Strings.nullToEmpty(matcher.group(index)))
                             .matcher(target)

@@ -3,6 +3,7 @@ package dev.bobbin.gateway.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.core.session.Session;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SessionHeaders;
 import java.util.Optional;
@@ -47,6 +48,17 @@ class RoutingRulesTest {
                 HttpFields.build().put(ProtocolHeaders.USER, "ann").put(ProtocolHeaders.GROUPS, userGroups);
         assertThat(RULES.selectGroup(SessionHeaders.parseSession(headers, 0, 0), null))
                 .isEqualTo(expectedGroup);
+    }
+
+    @Test
+    void unknownGroupsDoNotSkipARule() {
+        RoutingRules rules = RoutingRules.parse("""
+                {"rules": [{"user": "etl", "group": "batch"}, {"userGroup": "sales", "group": "reports"}]}""");
+        rules.checkSelection(Session.of("etl", null, null, 0).withGroups(null), null);
+        rules.checkSelection(Session.of("ann", null, null, 0), null);
+        assertThatThrownBy(() ->
+                        rules.checkSelection(Session.of("ann", null, null, 0).withGroups(null), null))
+                .hasMessageContaining("which are unknown");
     }
 
     @Test

@@ -21,31 +21,50 @@ import org.jspecify.annotations.Nullable;
 
 /** One rule of the access rules file. Each pattern must match a whole name, and a missing one matches every name. */
 record AccessRule(
-        @Nullable IdentityPattern user,
-        @Nullable IdentityPattern group,
-        @Nullable Pattern catalog,
-        @Nullable Pattern schema,
-        @Nullable Pattern table,
+        @Nullable NamePattern user,
+        @Nullable NamePattern group,
+        @Nullable NamePattern catalog,
+        @Nullable NamePattern schema,
+        @Nullable NamePattern table,
         Access access,
         @Nullable TableRestriction restriction) {
     /** A qualified name, a list, a glob or a padded name is a valid regular expression that misses the intended names. */
     private static final Pattern MISTYPED_ALTERNATIVE =
             Pattern.compile("\\w+([.,] *\\w+)+|\\w+[*%]|\"\\w+\"|\\s+\\w+\\s*|\\w+\\s+");
 
-    /** A pattern for users or groups, whose sources may disagree with the rules about letter case. */
-    record IdentityPattern(Pattern exact, Pattern caseInsensitive) {
-        static @Nullable IdentityPattern of(@Nullable Pattern pattern) {
-            return pattern == null ? null : new IdentityPattern(pattern, ignoreCase(pattern));
+    /** A pattern as it is written, and for any letter case. With a negation, the second can match fewer names than the first. */
+    record NamePattern(Pattern exact, Pattern caseInsensitive) {
+        static @Nullable NamePattern compile(@Nullable String text) {
+            return text == null
+                    ? null
+                    : new NamePattern(
+                            Pattern.compile(text, Pattern.DOTALL),
+                            Pattern.compile(text, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE | Pattern.DOTALL));
+        }
+
+        boolean matchesEither(String name) {
+            return exact.matcher(name).matches() || matchesIgnoringCase(name);
+        }
+
+        boolean matchesBoth(String name) {
+            return exact.matcher(name).matches() && matchesIgnoringCase(name);
+        }
+
+        boolean matchesIgnoringCase(String name) {
+            return caseInsensitive.matcher(name).matches();
         }
     }
 
-    /** A rule as it is written. The last three properties are those of Trino's table rules. */
+    /**
+     * A rule as it is written. The last three properties are those of Trino's table rules. The patterns are strings, because Jackson binds
+     * an empty {@link Pattern} as null.
+     */
     record Definition(
-            @Nullable Pattern user,
-            @Nullable Pattern group,
-            @Nullable Pattern catalog,
-            @Nullable Pattern schema,
-            @Nullable Pattern table,
+            @Nullable String user,
+            @Nullable String group,
+            @Nullable String catalog,
+            @Nullable String schema,
+            @Nullable String table,
             @Nullable Access access,
             @Nullable List<ColumnRule> columns,
             @Nullable String filter,
@@ -69,8 +88,8 @@ record AccessRule(
                 restriction == null || access == Access.READ,
                 "a rule with a filter, a mask or a denied column needs the access 'read'");
         return new AccessRule(
-                IdentityPattern.of(definition.user()),
-                IdentityPattern.of(definition.group()),
+                NamePattern.compile(definition.user()),
+                NamePattern.compile(definition.group()),
                 createObjectPattern(definition.catalog()),
                 createObjectPattern(definition.schema()),
                 createObjectPattern(definition.table()),
@@ -81,40 +100,45 @@ record AccessRule(
     /** Returns whether the rule applies, or is {@link #isAmbiguous}. A null name matches every pattern. */
     boolean mayApply(
             UserIdentity identity, String catalogName, @Nullable String schemaName, @Nullable String tableName) {
-        return (user == null || matchesName(user.caseInsensitive(), identity.user()))
-                && matchesName(catalog, catalogName)
-                && matchesName(schema, schemaName)
-                && matchesName(table, tableName)
-                && (group == null || identity.groups() == null || identity.hasGroup(group.caseInsensitive()));
+        return mayMatch(user, identity.user())
+                && mayApplyToObject(catalogName, schemaName, tableName)
+                && (group == null
+                        || identity.groups() == null
+                        || identity.groups().stream().anyMatch(group::matchesEither));
     }
 
-    /** Returns whether a rule that {@link #mayApply} needs unknown groups, or has the user or group in another letter case. */
-    boolean isAmbiguous(UserIdentity identity) {
-        return (user != null && !matchesName(user.exact(), identity.user()))
-                || (group != null && !identity.hasGroup(group.exact()));
+    /** Like {@link #mayApply}, for any user. */
+    boolean mayApplyToObject(String catalogName, @Nullable String schemaName, @Nullable String tableName) {
+        return mayMatch(catalog, catalogName) && mayMatch(schema, schemaName) && mayMatch(table, tableName);
     }
 
-    private static boolean matchesName(@Nullable Pattern pattern, @Nullable String name) {
-        return pattern == null || name == null || pattern.matcher(name).matches();
+    /** Returns whether a rule that {@link #mayApply} needs unknown groups, or has a match that depends on letter case. */
+    boolean isAmbiguous(
+            UserIdentity identity, String catalogName, @Nullable String schemaName, @Nullable String tableName) {
+        return (user != null && !user.matchesBoth(identity.user()))
+                || (group != null && identity.getKnownGroups().stream().noneMatch(group::matchesBoth))
+                || isExcluded(catalog, catalogName)
+                || isExcluded(schema, schemaName)
+                || isExcluded(table, tableName);
+    }
+
+    private static boolean mayMatch(@Nullable NamePattern pattern, @Nullable String name) {
+        return pattern == null || name == null || pattern.matchesEither(name);
     }
 
     /** Object names are lower case, so an upper-case pattern would silently match nothing. */
-    private static @Nullable Pattern createObjectPattern(@Nullable Pattern pattern) {
-        if (pattern == null) {
-            return null;
-        }
-        checkArgument(
-                pattern.pattern().startsWith("(")
-                        || Splitter.on('|')
-                                .splitToStream(pattern.pattern())
-                                .noneMatch(MISTYPED_ALTERNATIVE.asMatchPredicate()),
-                "'%s' must be a regular expression for unqualified names, such as 'a|b' or 'a.*'. If it is one, put it in parentheses",
-                pattern);
-        return ignoreCase(pattern);
+    private static boolean isExcluded(@Nullable NamePattern pattern, @Nullable String objectName) {
+        return pattern != null && objectName != null && !pattern.matchesIgnoringCase(objectName);
     }
 
-    private static Pattern ignoreCase(Pattern pattern) {
-        return Pattern.compile(pattern.pattern(), Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE | Pattern.DOTALL);
+    private static @Nullable NamePattern createObjectPattern(@Nullable String text) {
+        checkArgument(
+                text == null
+                        || text.startsWith("(")
+                        || Splitter.on('|').splitToStream(text).noneMatch(MISTYPED_ALTERNATIVE.asMatchPredicate()),
+                "'%s' must be a regular expression for unqualified names, such as 'a|b' or 'a.*'. If it is one, put it in parentheses",
+                text);
+        return NamePattern.compile(text);
     }
 
     private static @Nullable TableRestriction createRestriction(Definition definition) {

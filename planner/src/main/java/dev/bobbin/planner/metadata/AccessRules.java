@@ -1,5 +1,6 @@
 package dev.bobbin.planner.metadata;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -36,6 +37,10 @@ public final class AccessRules {
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .build();
+
+    /** The omission of one of these widens a rule, so the null that a template writes for an unset variable does not count as one. */
+    private static final List<String> WIDENING_PROPERTIES =
+            List.of("user", "group", "catalog", "schema", "table", "filter", "columns", "mask", "allow");
 
     enum Access {
         NONE,
@@ -86,7 +91,9 @@ public final class AccessRules {
         return rules.stream()
                 .filter(rule -> rule.mayApply(identity, catalog, null, null))
                 .takeWhile(rule -> rule.access() == Access.WRITE)
-                .anyMatch(rule -> rule.schema() == null && rule.table() == null && !rule.isAmbiguous(identity));
+                .anyMatch(rule -> rule.schema() == null
+                        && rule.table() == null
+                        && !rule.isAmbiguous(identity, catalog, null, null));
     }
 
     String describeRules() {
@@ -109,13 +116,13 @@ public final class AccessRules {
             if (!rule.mayApply(identity, name.catalog(), name.schema(), name.table())) {
                 continue;
             }
-            if (!rule.isAmbiguous(identity)) {
+            if (!rule.isAmbiguous(identity, name.catalog(), name.schema(), name.table())) {
                 return Optional.ofNullable(rule.restriction());
             }
             if (rule.restriction() != null) {
                 throw new BobbinException(
                         StandardErrorCode.PERMISSION_DENIED,
-                        "Access Denied: the rules for table %s depend on the groups of user '%s', which are unknown, or have the user or a group in another letter case"
+                        "Access Denied: the rules for table %s depend on the groups of user '%s', which are unknown, or on the letter case of a name"
                                 .formatted(name, identity.user()));
             }
         }
@@ -136,7 +143,7 @@ public final class AccessRules {
             }
             boolean coversEverything =
                     (schema != null || rule.schema() == null) && (table != null || rule.table() == null);
-            if (!rule.isAmbiguous(identity)) {
+            if (!rule.isAmbiguous(identity, catalog, schema, table)) {
                 highest = Comparators.max(highest, Comparators.min(limit, rule.access()));
                 if (coversEverything) {
                     break;
@@ -150,6 +157,13 @@ public final class AccessRules {
 
     private static List<AccessRule> parseRules(String json) {
         RulesFile file = requireNonNull(MAPPER.readValue(json, RulesFile.class), "expected an object");
+        JsonNode tree = MAPPER.readTree(json);
+        for (String property : WIDENING_PROPERTIES) {
+            checkArgument(
+                    tree.findValues(property).stream().noneMatch(JsonNode::isNull),
+                    "the property '%s' is null; give it a value, or omit it",
+                    property);
+        }
         return requireNonNull(file.rules(), "the file needs the property 'rules'").stream()
                 .map(AccessRule::of)
                 .toList();

@@ -7,6 +7,7 @@ import com.google.common.base.Suppliers;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.session.UserIdentity;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.statement.PlannedStatement;
@@ -21,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessRulesTest {
@@ -85,6 +87,8 @@ class AccessRulesTest {
             strings = {
                 "",
                 "{}",
+                "{\"rules\": [{\"user\": null, \"access\": \"write\"}]}",
+                "{\"rules\": [{\"access\": \"read\", \"filter\": null}]}",
                 "{\"rules\": [{\"access\": \"write\", \"filter\": \"true\"}]}",
                 "{\"rules\": [{\"access\": \"read\", \"filter\": \"a) OR (b\"}]}",
                 "{\"rules\": [{\"access\": \"read\", \"columns\": [{\"name\": \"a\", \"msk\": \"1\"}]}]}",
@@ -105,6 +109,28 @@ class AccessRulesTest {
         assertThatThrownBy(() -> loadRules(content))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("security.access-rules-file");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"user", "group", "catalog", "schema", "table"})
+    void emptyPatternMatchesNoName(String property) throws IOException {
+        assertThat(getAccess("{\"%s\": \"\", \"access\": \"write\"}, {\"access\": \"read\"}".formatted(property)))
+                .isEqualTo(AccessRules.Access.READ);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"user, (?!etl$).*", "group, ext-[^A-Z]+", "table, [^A-Z]+"})
+    void matchThatDependsOnLetterCaseLimitsAndGrantsNothing(String property, String pattern) throws IOException {
+        String rule = "{\"%s\": \"%s\", \"access\": \"read\"}";
+        assertThat(getAccess(rule.formatted(property, pattern) + ", {\"access\": \"write\"}"))
+                .isEqualTo(AccessRules.Access.READ);
+        assertThat(getAccess(rule.formatted(property, pattern))).isEqualTo(AccessRules.Access.NONE);
+        assertThat(getAccess(rule.formatted(property, "(?-i)" + pattern))).isEqualTo(AccessRules.Access.READ);
+    }
+
+    private AccessRules.Access getAccess(String rules) throws IOException {
+        return loadRules("{\"rules\": [%s]}".formatted(rules))
+                .getAccess(new UserIdentity("ETL", List.of("ext-acme")), "lake", "hr", "staff");
     }
 
     private List<String> listNames(String user, String sql) throws IOException {

@@ -2,11 +2,16 @@ package dev.bobbin.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.google.common.base.Joiner;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import dev.bobbin.core.session.UserIdentity;
+import dev.bobbin.gateway.security.Authenticator;
 import dev.bobbin.gateway.security.PasswordFile;
 import java.io.IOException;
 import java.net.HttpCookie;
@@ -14,9 +19,12 @@ import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -26,11 +34,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /** OpenID Connect, groups and impersonation, as clients and browsers use them. */
 class CompanyLoginTest {
     private static final String API_PATH = "/api/v1/clusters";
+    private static final String RULES = """
+            {"rules": [], "impersonation": [
+              {"original_user": ".*", "new_user": "eu_chief", "allow": false},
+              {"original_user": "superset_(.*)", "new_user": "$1_.*"}]}""";
 
     @AutoClose
     private static FakeOpenIdProvider provider;
@@ -38,6 +51,7 @@ class CompanyLoginTest {
     @AutoClose
     private static ScriptedDeployment deployment;
 
+    private static Path rulesFile;
     private static RawClient first;
     private static RawClient second;
 
@@ -47,10 +61,8 @@ class CompanyLoginTest {
     static void startDeployment(@TempDir Path directory) throws IOException, JOSEException {
         provider = new FakeOpenIdProvider();
         deployment = new ScriptedDeployment(directory, 1, Map.of("security.shared-secret", "a-secret-of-the-test"));
-        String rules = """
-                {"rules": [], "impersonation": [
-                  {"original_user": ".*", "new_user": "eu_chief", "allow": false},
-                  {"original_user": "superset_(.*)", "new_user": "$1_.*"}]}""";
+        rulesFile = Files.writeString(directory.resolve("rules.json"), RULES);
+        deployment.properties.put("security.admin-users", "root");
         deployment.properties.putAll(Map.of(
                 "gateway.store.url",
                 "jdbc:sqlite:" + directory.resolve("store.sqlite"),
@@ -71,7 +83,9 @@ class CompanyLoginTest {
                 Files.writeString(directory.resolve("groups"), "staff:alice,eu_bob\ntools:superset_eu")
                         .toString(),
                 "security.access-rules-file",
-                Files.writeString(directory.resolve("rules.json"), rules).toString()));
+                rulesFile.toString(),
+                "security.directory-has-all-groups",
+                "true"));
         first = deployment.startGateway("first");
         second = deployment.startGateway("second");
         Await.until(() -> first.getStatus("GET", "/health/ready") == 200);
@@ -82,6 +96,7 @@ class CompanyLoginTest {
         provider.claimOverrides.clear();
         provider.lifetimeSeconds = 3600;
         provider.isAvailable = true;
+        provider.hasGroupsClaim = true;
     }
 
     @Test
@@ -89,7 +104,8 @@ class CompanyLoginTest {
         HttpResponse<String> challenge = first.send("POST", "/v1/statement", "");
         String callbackPath = authorizeAtProvider(browsePath(second, getChallengePath(challenge, "x_redirect_server")));
         restartSecondGateway();
-        assertThat(browsePath(second, callbackPath).statusCode()).isEqualTo(200);
+        assertThat(submitConfirmation(browsePath(second, callbackPath), true).statusCode())
+                .isEqualTo(200);
 
         RawClient client = fetchToken(first, challenge).withHeader("X-Bobbin-Groups", "admins");
         assertThat(runStatement(client))
@@ -99,9 +115,102 @@ class CompanyLoginTest {
     @Test
     void browserLinkDoesNotYieldTheToken() {
         String linkPath = getChallengePath(first.send("GET", API_PATH, ""), "x_redirect_server");
-        browsePath(first, authorizeAtProvider(browsePath(first, linkPath)));
+        submitConfirmation(browsePath(first, authorizeAtProvider(browsePath(first, linkPath))), true);
         assertThat(first.getJson(linkPath.replace("initiate/", "")).propertyNames())
                 .containsExactly("error");
+    }
+
+    @Test
+    void clientGetsNoTokenUnlessTheUserConfirms() {
+        HttpResponse<String> challenge = first.send("GET", API_PATH, "");
+        HttpResponse<String> page = completeLogin(challenge);
+        assertThat(page.headers().allValues("Content-Security-Policy"))
+                .anyMatch(value -> value.contains("frame-ancestors 'none'"));
+        Map<String, String> ownCookies = Map.copyOf(cookies);
+        cookies.clear();
+        assertThat(submitConfirmation(page, true).statusCode()).isEqualTo(400);
+        cookies.putAll(ownCookies);
+        assertThat(submitConfirmation(page, false).statusCode()).isEqualTo(403);
+        assertThat(first.getJson(getChallengePath(challenge, "x_token_server")).propertyNames())
+                .containsExactly("error");
+    }
+
+    @Test
+    void tokenWithoutTheClaimHasUnknownGroups() {
+        provider.hasGroupsClaim = false;
+        runWithProperty(
+                "security.directory-has-all-groups",
+                "false",
+                gateway -> assertThat(runStatement(withToken(gateway, provider.signToken(Map.of()))))
+                        .isEqualTo(new UserIdentity("alice", null)));
+    }
+
+    @Test
+    void renewalThatLosesTheClaimNeedsAnotherLogin() {
+        RawClient expired = withToken(first, createExpiredToken());
+        provider.hasGroupsClaim = false;
+        assertThat(getChallengePath(expired.send("GET", API_PATH, ""), "x_redirect_server"))
+                .startsWith("/oauth2/token/initiate/");
+    }
+
+    @Test
+    void tokenAfterItsGracePeriodFollowsAWriteAndReadsNoRows() {
+        RawClient valid = withToken(first, provider.signToken(Map.of()));
+        RawClient expired =
+                withToken(first, provider.signToken(Map.of("exp", Instant.now().getEpochSecond() - 3600)));
+        assertThat(expired.getStatus("GET", RawClient.getNextPath(valid.post("pages 2"))))
+                .isEqualTo(401);
+
+        JsonNode running = valid.poll(valid.post("INSERT"));
+        deployment.getQuery(running).finish(Optional.empty());
+        assertThat(expired.finish(running).required("updateType").asString()).isEqualTo("INSERT");
+    }
+
+    @Test
+    void clientRenewsItsTokenAtAPageAfterTheGracePeriod() {
+        String token = createExpiredToken();
+        JsonNode submitted = withToken(first, provider.signToken(Map.of())).post("pages 2");
+        runWithProperty("gateway.oauth2.expired-token-grace-period", "1ms", gateway -> {
+            HttpResponse<String> challenge =
+                    withToken(gateway, token).send("GET", RawClient.getNextPath(submitted), "");
+            assertThat(fetchToken(gateway, challenge).readLastPage(submitted).has("data"))
+                    .isTrue();
+        });
+    }
+
+    @Test
+    void writeIsFollowedToItsOutcomeAfterItsImpersonationRuleIsRemoved() throws IOException {
+        RawClient superset = first.withPassword("superset_eu", "password").withUser("eu_bob");
+        JsonNode running = superset.poll(superset.post("INSERT"));
+        try {
+            Files.writeString(rulesFile, "{\"rules\": []}");
+            Await.until(() -> superset.post("pages 1").has("error"));
+            deployment.getQuery(running).finish(Optional.empty());
+            assertThat(superset.finish(running).required("updateType").asString())
+                    .isEqualTo("INSERT");
+        } finally {
+            Files.writeString(rulesFile, RULES);
+            Await.until(() -> !superset.post("pages 1").has("error"));
+        }
+    }
+
+    @Test
+    void logsTheAdministratorWhoActsAsAnotherUser() {
+        Logger logger = (Logger) LoggerFactory.getLogger(Authenticator.class);
+        ListAppender<ILoggingEvent> appender = new ListAppender<>();
+        appender.start();
+        logger.addAppender(appender);
+        logger.setLevel(Level.INFO);
+        try {
+            runStatement(withToken(first, provider.signToken(Map.of("preferred_username", "root")))
+                    .withUser("eu_bob"));
+        } finally {
+            logger.detachAppender(appender);
+            logger.setLevel(null);
+        }
+        assertThat(appender.list)
+                .extracting(ILoggingEvent::getFormattedMessage)
+                .contains("User root acts as user eu_bob");
     }
 
     @Test
@@ -229,6 +338,32 @@ class CompanyLoginTest {
                 .getIdentity();
     }
 
+    /** Runs {@code check} with a gateway that has another value of a property. */
+    private static void runWithProperty(String key, String value, Consumer<RawClient> check) {
+        String previous = deployment.properties.put(key, value);
+        RawClient gateway = deployment.startGateway("third");
+        deployment.properties.compute(key, (_, _) -> previous);
+        try {
+            Await.until(() -> gateway.getStatus("GET", "/health/ready") == 200);
+            check.accept(gateway);
+        } finally {
+            deployment.stopGateway("third");
+        }
+    }
+
+    private HttpResponse<String> submitConfirmation(HttpResponse<String> page, boolean allow) {
+        String secret = Pattern.compile("name=\"confirmation\" value=\"([^\"]+)")
+                .matcher(page.body())
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+        return first.withHeader(
+                        "Cookie", Joiner.on("; ").withKeyValueSeparator('=').join(cookies))
+                .withHeader("Sec-Fetch-Site", "same-origin")
+                .send("POST", "/oauth2/confirm", "confirmation=%s&allow=%s".formatted(secret, allow));
+    }
+
     private static void restartSecondGateway() {
         deployment.stopGateway("second");
         second = deployment.startGateway("second");
@@ -239,7 +374,7 @@ class CompanyLoginTest {
     private String createExpiredToken() {
         provider.lifetimeSeconds = 1;
         HttpResponse<String> challenge = first.send("GET", API_PATH, "");
-        completeLogin(challenge);
+        submitConfirmation(completeLogin(challenge), true);
         String token = first.getJson(getChallengePath(challenge, "x_token_server"))
                 .required("token")
                 .asString();

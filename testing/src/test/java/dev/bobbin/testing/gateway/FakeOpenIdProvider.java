@@ -40,6 +40,7 @@ final class FakeOpenIdProvider implements AutoCloseable {
     final Set<String> refreshTokens = ConcurrentHashMap.newKeySet();
     volatile int lifetimeSeconds = 3600;
     volatile boolean isAvailable = true;
+    volatile boolean hasGroupsClaim = true;
 
     private record Authorization(String nonce, String codeChallenge) {}
 
@@ -73,7 +74,7 @@ final class FakeOpenIdProvider implements AutoCloseable {
                 .audience("bobbin")
                 .subject("4711")
                 .claim("preferred_username", "alice")
-                .claim("groups", List.of("analysts", "Köln, Süd"))
+                .claim("groups", hasGroupsClaim ? List.of("analysts", "Köln, Süd") : null)
                 .issueTime(Date.from(Instant.now()))
                 .expirationTime(Date.from(Instant.now().plusSeconds(3600)));
         extraClaims.forEach(claims::claim);

@@ -65,6 +65,10 @@ final class CallAnalyzer {
                     : WrittenExpressions.createIdentityCast(inlined);
         }
         FunctionKind kind = getKind(node);
+        if (name.equals("current_groups")) {
+            // Neither an empty array nor a null is safe in a condition that restricts a group.
+            scope.context().getSession().getIdentity().checkGroupsAreKnown("current_groups()");
+        }
         if (node.hasNamedArguments()) {
             throw createNotSupportedError(node, "A named function argument");
         }
