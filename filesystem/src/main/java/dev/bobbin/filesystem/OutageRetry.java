@@ -2,6 +2,7 @@ package dev.bobbin.filesystem;
 
 import com.google.common.base.Stopwatch;
 import dev.bobbin.core.thread.Backoff;
+import dev.bobbin.spi.io.OutageDetector;
 import java.time.Duration;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ public record OutageRetry(Duration timeout) {
                 if (!isOutage.test(e) || stopwatch.elapsed().compareTo(timeout) >= 0) {
                     throw e;
                 }
+                OutageDetector.reportBackoff();
                 try {
                     Thread.sleep(BACKOFF.getDelayMillis(retryCount));
                 } catch (InterruptedException _) {

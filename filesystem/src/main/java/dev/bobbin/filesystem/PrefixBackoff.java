@@ -1,6 +1,7 @@
 package dev.bobbin.filesystem;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.bobbin.spi.io.OutageDetector;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -35,6 +36,7 @@ final class PrefixBackoff implements ExecutionInterceptor {
     void delayRequest(SdkHttpRequest request) {
         long delayMillis = getDelayMillis(request);
         if (delayMillis > 0) {
+            OutageDetector.reportBackoff();
             try {
                 Thread.sleep(ThreadLocalRandom.current().nextLong(delayMillis + 1));
             } catch (InterruptedException e) {

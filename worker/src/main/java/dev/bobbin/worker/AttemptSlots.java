@@ -94,11 +94,11 @@ final class AttemptSlots {
                         shortSlots,
                         shortSlots.running().isEmpty() ? Long.MAX_VALUE : freeBytes,
                         List.of(recoverySlots)))
-                .or(() -> admitMediumOrLong(prefersMedium, List.of(recoverySlots)))
+                .or(() -> admitMediumOrLong(prefersMedium, List.of(recoverySlots, shortSlots)))
                 .or(() -> preferredSlots.running().isEmpty()
                                 && !preferredSlots.queue().isEmpty()
                         ? Optional.empty()
-                        : admitMediumOrLong(!prefersMedium, List.of(recoverySlots, preferredSlots)));
+                        : admitMediumOrLong(!prefersMedium, List.of(recoverySlots, shortSlots, preferredSlots)));
     }
 
     private Optional<Attempt> admitMediumOrLong(boolean isMedium, List<SlotClass> precedingClasses) {
@@ -140,17 +140,36 @@ final class AttemptSlots {
         if (attempt == null || !hasFreeSlot(slots)) {
             return Optional.empty();
         }
-        if (attempt.getStage().getTaskMemoryBytes() > freeBytes
-                || precedingClasses.stream().anyMatch(preceding -> blocksPool(attempt.getStage(), preceding))
-                || !reserveSharedMemory(attempt.getStage())) {
+        if (attempt.getStage().getTaskMemoryBytes() <= freeBytes
+                && !reservePool(attempt.getStage(), precedingClasses)) {
+            // An attempt that needs no pool memory cannot delay the one that waits for it.
+            attempt.setWaitingForMemory(true);
+            attempt = slots.queue().stream()
+                    .filter(later -> isNegligible(later.getStage()))
+                    .findFirst()
+                    .filter(later ->
+                            later.getStage().getTaskMemoryBytes() <= freeBytes && reserveSharedMemory(later.getStage()))
+                    .orElse(null);
+        }
+        if (attempt == null || attempt.getStage().getTaskMemoryBytes() > freeBytes) {
             slots.queue().stream()
                     .limit(Math.max(0, threadCount - slots.running().size()))
                     .forEach(waiting -> waiting.setWaitingForMemory(true));
             return Optional.empty();
         }
         attempt.setWaitingForMemory(false);
-        slots.running().add(slots.queue().remove());
+        slots.queue().remove(attempt);
+        slots.running().add(attempt);
         return Optional.of(attempt);
+    }
+
+    private boolean reservePool(WorkerStage stage, List<SlotClass> precedingClasses) {
+        return precedingClasses.stream().noneMatch(preceding -> blocksPool(stage, preceding))
+                && reserveSharedMemory(stage);
+    }
+
+    private boolean isNegligible(WorkerStage stage) {
+        return stage.getEstimatedSharedBytes() < NEGLIGIBLE_POOL_FRACTION * sharedPoolBytes;
     }
 
     /** Returns whether a further attempt of {@code stage} would keep pool memory for which the next attempt of {@code slots} waits. */
@@ -159,7 +178,7 @@ final class AttemptSlots {
         return waiting != null
                 && !waiting.getStage().isLoaded()
                 && !fitsPool(waiting.getStage())
-                && stage.getEstimatedSharedBytes() >= NEGLIGIBLE_POOL_FRACTION * sharedPoolBytes;
+                && !isNegligible(stage);
     }
 
     private boolean hasFreeSlot(SlotClass slots) {
@@ -189,9 +208,7 @@ final class AttemptSlots {
                 .mapToLong(WorkerStage::getEstimatedSharedBytes)
                 .sum();
         long neededBytes = stage.getEstimatedSharedBytes();
-        return usedBytes == 0
-                || usedBytes + neededBytes <= sharedPoolBytes
-                || neededBytes < NEGLIGIBLE_POOL_FRACTION * sharedPoolBytes;
+        return usedBytes == 0 || usedBytes + neededBytes <= sharedPoolBytes || isNegligible(stage);
     }
 
     private SlotClass getSlots(Attempt attempt) {

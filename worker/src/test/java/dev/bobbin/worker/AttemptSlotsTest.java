@@ -125,6 +125,21 @@ class AttemptSlotsTest {
         assertThat(running.getMemoryWaitTime()).isZero();
     }
 
+    @Test
+    void aShortAttemptThatWaitsForTheSharedPoolBlocksOnlyStagesThatOccupyIt() {
+        WorkerStage occupying = enqueueAttempts(LONG, TASK_MEMORY_BYTES, SHARED_POOL_BYTES, false);
+        Attempt running = slots.admitNext().orElseThrow();
+        var _ = occupying.acquire();
+        WorkerStage waiting = enqueueAttempts(SHORT, TASK_MEMORY_BYTES, SHARED_POOL_BYTES, false);
+        assertThat(slots.admitNext()).isEmpty();
+
+        WorkerStage later = enqueueAttempts(SHORT, TASK_MEMORY_BYTES);
+        assertThat(slots.admitNext().orElseThrow().getStage()).isSameAs(later);
+        slots.release(running);
+        occupying.release();
+        assertThat(slots.admitNext().orElseThrow().getStage()).isSameAs(waiting);
+    }
+
     private WorkerStage enqueueAttempts(AttemptPriority priority, long taskMemoryBytes) {
         return enqueueAttempts(priority, taskMemoryBytes, 0, false);
     }

@@ -34,6 +34,10 @@ final class UnreadableFiles {
         try {
             return Optional.of(loader.apply(entry));
         } catch (BobbinException e) {
+            // The failure of an interrupted read says nothing about the file.
+            if (Thread.currentThread().isInterrupted()) {
+                throw e;
+            }
             String code = e.getFailure().name();
             if (code.equals(ConnectorErrorCode.FILE_CHANGED.name())
                     || code.equals(ConnectorErrorCode.FILE_MISSING.name())

@@ -4,11 +4,13 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expression.Literal;
 import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.expression.Evaluator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.Comparison;
@@ -131,6 +133,10 @@ final class SampleFilter {
     }
 
     private Optional<Matches> findMatches(ScanNode scan, Expression conjunct) {
+        // A routine's loop may not end for a row that another conjunct excludes.
+        if (CallProperties.containsCall(conjunct, call -> call.name().equals(Operators.LOOP))) {
+            return Optional.empty();
+        }
         List<ColumnReference> read = Columns.retain(scan.outputs(), Expressions.getReferencedColumns(conjunct));
         Expression predicate = Expressions.replaceColumns(
                 conjunct, column -> new ColumnReference(read.indexOf(column), column.type()));

@@ -74,6 +74,10 @@ public final class BackgroundIo {
 
     /** Completes {@code result} with a network call on a virtual thread, which is interrupted if {@code result} completes otherwise. */
     public static <T> void completeInterruptibly(CompletableFuture<T> result, Supplier<T> call) {
+        completeInterruptibly(result, call, THREADS);
+    }
+
+    static <T> void completeInterruptibly(CompletableFuture<T> result, Supplier<T> call, Executor executor) {
         FutureTask<T> task = new FutureTask<>(call::get) {
             @Override
             protected void done() {
@@ -85,7 +89,7 @@ public final class BackgroundIo {
             }
         };
         var _ = result.whenComplete((_, _) -> task.cancel(true));
-        THREADS.execute(task);
+        executor.execute(task);
     }
 
     /** Waits for a call and throws its own exception. */

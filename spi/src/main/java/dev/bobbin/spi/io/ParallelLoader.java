@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -29,12 +30,12 @@ public final class ParallelLoader {
 
     /**
      * Like {@link #loadAll}, with up to {@code concurrency} calls at once. It throws the failure of the first input that has one. After a
-     * failure or an interrupt no further call starts, and an interrupt throws {@link CancellationException} without awaiting the others.
+     * failure or an interrupt no further call starts, and an interrupt throws {@link CancellationException} and interrupts the running calls, without awaiting them.
      */
     public static <I, R> List<R> loadCancellably(List<I> inputs, int concurrency, Function<I, R> loader) {
         AtomicReferenceArray<CompletableFuture<R>> results = new AtomicReferenceArray<>(inputs.size());
         AtomicInteger nextIndex = new AtomicInteger();
-        Runnable loadRemaining = () -> {
+        Supplier<Boolean> loadRemaining = () -> {
             for (int index = nextIndex.getAndIncrement(); index < inputs.size(); index = nextIndex.getAndIncrement()) {
                 I input = inputs.get(index);
                 results.set(index, CompletableFuture.supplyAsync(() -> loader.apply(input), Runnable::run));
@@ -42,22 +43,26 @@ public final class ParallelLoader {
                     nextIndex.set(inputs.size());
                 }
             }
+            return true;
         };
+        List<CompletableFuture<Boolean>> runs = new ArrayList<>();
         try {
-            List<CompletableFuture<Void>> runs = new ArrayList<>();
             while (runs.size() < Math.min(concurrency, inputs.size()) && nextIndex.get() < inputs.size()) {
-                if (runs.size() < MAX_CONCURRENT_READS) {
-                    runs.add(CompletableFuture.runAsync(loadRemaining, THREADS));
-                } else if (EXTRA_THREAD_PERMITS.tryAcquire()) {
-                    runs.add(CompletableFuture.runAsync(loadRemaining, THREADS)
-                            .whenComplete((_, _) -> EXTRA_THREAD_PERMITS.release()));
-                } else {
+                boolean isExtra = runs.size() >= MAX_CONCURRENT_READS;
+                if (isExtra && !EXTRA_THREAD_PERMITS.tryAcquire()) {
                     break;
                 }
+                CompletableFuture<Boolean> run = new CompletableFuture<>();
+                runs.add(run);
+                if (isExtra) {
+                    var _ = run.whenComplete((_, _) -> EXTRA_THREAD_PERMITS.release());
+                }
+                BackgroundIo.completeInterruptibly(run, loadRemaining, THREADS);
             }
             var _ = BackgroundIo.awaitCancellably(CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new)));
         } finally {
             nextIndex.set(inputs.size());
+            runs.forEach(run -> run.cancel(true));
         }
         return IntStream.range(0, inputs.size())
                 .mapToObj(index -> BackgroundIo.await(results.get(index)))

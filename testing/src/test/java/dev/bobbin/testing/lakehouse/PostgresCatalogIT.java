@@ -2,6 +2,7 @@ package dev.bobbin.testing.lakehouse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
@@ -388,6 +389,19 @@ class PostgresCatalogIT {
                 "CREATE INDEX ON maintained (n); ANALYZE maintained; CREATE ROLE guest; GRANT SELECT ON maintained TO guest; GRANT USAGE ON SCHEMA public TO guest");
         executeInPostgres("BEGIN; ALTER TABLE maintained ALTER n SET STATISTICS 5; ROLLBACK");
         assertThat(Scans.readRows(scan)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure("postgres-growing-rows-fail-scan")
+    void readsRowsThatAreLargerThanTheFirstOnes() {
+        executeInPostgres(
+                "CREATE VIEW growing AS SELECT CASE WHEN n > 15000 THEN repeat('x', 1000) END AS body FROM generate_series(1, 30000) n");
+        // The default limit of a fetch is a 32nd of the heap.
+        try (LocalQueryRunner runner = new LocalQueryRunner(
+                loadCatalogs(Map.of("connection-url", postgres.getUrl() + "?maxResultBuffer=2M")))) {
+            assertThatCode(() -> executeQuery(runner, "SELECT sum(length(body)) FROM growing"))
+                    .doesNotThrowAnyException();
+        }
     }
 
     @Test
