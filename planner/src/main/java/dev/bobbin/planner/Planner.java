@@ -21,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Turns SQL text into what a coordinator must do. It is thread-safe. */
 public final class Planner {
@@ -64,6 +65,12 @@ public final class Planner {
 
     /** @param restrictionListener see {@link Metadata#withRestrictionListener} */
     public PlannedStatement plan(String sql, Session session, Consumer<String> restrictionListener) {
+        return plan(sql, session, restrictionListener, null);
+    }
+
+    /** @param changeKey that of the statement's earlier plan, if this one only checks it and is never committed; null for a new key */
+    public PlannedStatement plan(
+            String sql, Session session, Consumer<String> restrictionListener, @Nullable String changeKey) {
         Duration timeout = SessionProperties.getValue(session, SessionProperties.QUERY_MAX_PLANNING_TIME);
         PlanningTimer timer = new PlanningTimer();
         Future<PlannedStatement> result =
@@ -71,7 +78,8 @@ public final class Planner {
                                 new Metadata(catalogs, accessRules.get(), session)
                                         .withFunctionPath(functionPath)
                                         .withRestrictionListener(restrictionListener),
-                                session)
+                                session,
+                                changeKey)
                         .planText(sql))));
         try {
             return timer.awaitResult(result, timeout);

@@ -33,6 +33,11 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     }
 
     @Override
+    public Optional<String> findIdentity() {
+        return contents.findIdentity();
+    }
+
+    @Override
     public List<String> listBranches() {
         return contents.listBranches();
     }

@@ -26,6 +26,11 @@ public interface TableDescription {
         return false;
     }
 
+    /** Returns what distinguishes the table from any other that has had its name, if the catalog knows that. */
+    default Optional<String> findIdentity() {
+        return Optional.empty();
+    }
+
     default List<String> listBranches() {
         return List.of();
     }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultUnread whether the state is FINISHED and a client may still need the result, so that a drain waits for it
  * @param millisSinceStart the time from the logged first poll to the logged end, or to now; 0 if it was never polled
  * @param resumable whether the state is FAILED and {@code resume_query} can continue the query
+ * @param successorId the latest query that continues this one, if it was resumed
  */
 public record QueryStatus(
         QueryId queryId,
@@ -32,9 +33,10 @@ public record QueryStatus(
         boolean resultUnread,
         long millisSinceStart,
         StatementEffect effect,
-        boolean resumable) {
+        boolean resumable,
+        @Nullable QueryId successorId) {
     /** Returns whether the query has failed in a way that excludes any effect. */
     public boolean hasFailedWithoutEffect() {
-        return failure != null && !failure.hasCode(CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN);
+        return failure != null && successorId == null && !failure.hasCode(CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN);
     }
 }

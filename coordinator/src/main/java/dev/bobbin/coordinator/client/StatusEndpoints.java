@@ -135,7 +135,9 @@ final class StatusEndpoints {
                 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
                 : HttpReply.ofText(
                                 HttpStatus.CONFLICT_409,
-                                "Query " + queryId + " has finished or is committing its change")
+                                status.successorId() == null
+                                        ? "Query " + queryId + " has finished or is committing its change"
+                                        : "Query " + queryId + " was resumed as query " + status.successorId())
                         .withHeader(ProtocolHeaders.EFFECT, status.effect().name());
     }
 

@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.planning;
 
-import com.google.common.collect.Maps;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.CoordinatorHeap;
 import dev.bobbin.coordinator.api.QueryDetails;
@@ -25,6 +24,8 @@ import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.PlannedChange;
+import dev.bobbin.plan.node.PlanNode;
+import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.plan.stage.SharedInput;
@@ -37,6 +38,7 @@ import dev.bobbin.planner.adaptive.PlanningStep;
 import dev.bobbin.planner.adaptive.RemainingPlan;
 import dev.bobbin.planner.explain.PlanPrinter;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.combined.CombinedTable;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.client.Run;
@@ -44,6 +46,7 @@ import dev.bobbin.spool.client.SpoolClient;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -108,8 +111,7 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                         ? new NeedsLimits()
                         : planFirstStep(query, write.files(), write.change(), limits, access, cache);
             case PlannedStatement.Change(PlannedChange change) -> new Commit(change);
-            case PlannedStatement.NoChange none ->
-                new Answer(LoggedResults.encodeUpdate(queryId, none.updateType(), none.countsRows(), none.rowCount()));
+            case PlannedStatement.NoChange none -> encodeAnswer(queryId, none);
             case PlannedStatement.Rows rows -> new Answer(LoggedResults.encodeKnownRows(queryId, rows));
             case PlannedStatement.UpdateSession update ->
                 new Answer(new QueryFinished(
@@ -119,21 +121,34 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
         });
     }
 
-    /** Plans the statement again, and discards the plan. An idempotency key would skip the analysis if another run has committed. */
+    /** Plans the statement again in the caller's transaction, and discards the plan. Under the change's own key, its files are no obstacle. */
     @Override
-    public CompletableFuture<Void> checkAccess(QueryRegistered caller, QueryRegistered origin, Admission admission) {
+    public CompletableFuture<Optional<Answer>> checkAccess(
+            QueryRegistered caller, QueryRegistered origin, Admission admission) {
         Session session = origin.session()
                 .withGroups(caller.session().groups())
-                .withProperties(Maps.filterKeys(
-                        origin.session().properties(), name -> !name.equals(SessionProperties.IDEMPOTENCY_KEY.name())));
+                .withTransactionId(caller.session().transactionId());
+        PlannedChange change = admission.change();
+        String clientKey = SessionProperties.getValue(session, SessionProperties.IDEMPOTENCY_KEY);
+        String callerKey = SessionProperties.getValue(caller.session(), SessionProperties.IDEMPOTENCY_KEY);
+        if (change != null && !callerKey.isEmpty() && !callerKey.equals(clientKey)) {
+            return CompletableFuture.failedFuture(new BobbinException(
+                    CoordinatorErrorCode.QUERY_NOT_RESUMABLE,
+                    "Query %s cannot be resumed under the idempotency_key '%s', because it was not run with that key. Reset the property, or run the statement again"
+                            .formatted(origin.queryId(), callerKey)));
+        }
+        String changeKey = change == null ? null : change.handle().idempotencyKey();
         AccessDigest access = new AccessDigest();
         return statementQueue
                 .submit(
                         caller.queryId(),
                         session.user(),
                         (result, start) -> statementAdmission.admitStatement(origin, result, start),
-                        () -> planner.plan(origin.sql(), session, access::addRestriction))
-                .thenAccept(planned -> {
+                        () -> planner.plan(origin.sql(), session, access::addRestriction, changeKey))
+                .thenApply(planned -> {
+                    if (planned instanceof PlannedStatement.NoChange none && !clientKey.isEmpty()) {
+                        return Optional.of(encodeAnswer(caller.queryId(), none));
+                    }
                     PlannedStatement read = planned instanceof PlannedStatement.Write write ? write.files() : planned;
                     if (!(read instanceof PlannedStatement.Query query)) {
                         throw new BobbinException(
@@ -154,7 +169,12 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                                 "Access Denied: a view, an access rule or a rule's table of query %s has changed since it was planned. Run the statement again"
                                         .formatted(origin.queryId()));
                     }
+                    return Optional.empty();
                 });
+    }
+
+    private static Answer encodeAnswer(QueryId queryId, PlannedStatement.NoChange none) {
+        return new Answer(LoggedResults.encodeUpdate(queryId, none.updateType(), none.countsRows(), none.rowCount()));
     }
 
     @Override
@@ -240,7 +260,10 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                 start.inputs().splitLists().stream()
                         .flatMap(List::stream)
                         .mapToLong(Split::readSizeBytes)
-                        .sum());
+                        .sum(),
+                (int) planned.tables().keySet().stream()
+                        .filter(CombinedTable::isCombined)
+                        .count());
         return new Run(encodeStep(query.queryId(), 0, Query.digestWinners(List.of()), admission, step));
     }
 
@@ -285,7 +308,13 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                 stage.tasks().stream().mapToLong(TaskInputs::estimatedSizeBytes).toArray(),
                 AffinityKeys.computeKeys(stage, catalogs),
                 stage.inputStageIds(),
-                stage.estimatedOutputBytes());
+                stage.estimatedOutputBytes(),
+                takesSnapshot(stage.fragment().root()));
+    }
+
+    private static boolean takesSnapshot(PlanNode node) {
+        return (node instanceof TableScan scan && CombinedTable.isCombined(scan.table()))
+                || node.getInputs().stream().anyMatch(BackgroundPlanning::takesSnapshot);
     }
 
     private static String describeFragment(Fragment fragment) {

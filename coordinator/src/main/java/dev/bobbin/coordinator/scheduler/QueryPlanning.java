@@ -11,6 +11,7 @@ import dev.bobbin.plan.stage.PlanningLimits;
 import dev.bobbin.spool.SavedObject;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +56,12 @@ public interface QueryPlanning {
     /** @param limits null while the cluster has no workers */
     CompletableFuture<StatementPlan> planStatement(QueryRegistered query, @Nullable PlanningLimits limits);
 
-    /** Fails unless {@code caller} may run the statement of {@code origin} now, under the restrictions that {@code admission} had. */
-    CompletableFuture<Void> checkAccess(QueryRegistered caller, QueryRegistered origin, Admission admission);
+    /**
+     * Fails unless {@code caller} may run the statement of {@code origin} now, under the restrictions that {@code admission} had. Returns the
+     * result of a write that another run has committed under its {@code idempotency_key}.
+     */
+    CompletableFuture<Optional<Answer>> checkAccess(
+            QueryRegistered caller, QueryRegistered origin, Admission admission);
 
     /** Fails with {@code SPOOL_UNAVAILABLE} if the sizes of a saved stage cannot be read at present. */
     CompletableFuture<StepPlanned> planNextStep(StepRequest request);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param change what the files of the last stage are committed as, or null if that stage writes the result or the query has ended
  * @param reservedBytes the spool space reserved for both replicas of the query's estimated peak
  * @param estimatedInputBytes the size of all splits
+ * @param snapshotCount the number of stages that the plan needs with {@link StagePlan#takesSnapshot}
  */
 public record Admission(
         List<Column> columns,
@@ -24,9 +25,18 @@ public record Admission(
         @Nullable PlannedChange change,
         byte[] queryInputs,
         long reservedBytes,
-        long estimatedInputBytes) {
+        long estimatedInputBytes,
+        int snapshotCount) {
     Admission withoutPlan() {
         return new Admission(
-                columns, analyze, readsHiddenRows, accessDigest, null, new byte[0], reservedBytes, estimatedInputBytes);
+                columns,
+                analyze,
+                readsHiddenRows,
+                accessDigest,
+                null,
+                new byte[0],
+                reservedBytes,
+                estimatedInputBytes,
+                snapshotCount);
     }
 }

@@ -219,6 +219,13 @@ public final class ClusterState {
         return adopter == null ? executionId : adopter.getId();
     }
 
+    /** Returns the latest query that continues {@code queryId}, if that one was resumed. */
+    public Optional<QueryId> findLastSuccessorId(QueryId queryId) {
+        return findQuery(queryId)
+                .flatMap(Query::findSuccessorId)
+                .map(next -> findLastSuccessorId(next).orElse(next));
+    }
+
     public Optional<Task> findTask(TaskId taskId) {
         return findOwner(taskId.queryId()).flatMap(query -> query.findTask(taskId));
     }

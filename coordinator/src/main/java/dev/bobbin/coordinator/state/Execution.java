@@ -17,12 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param id the query that planned the stages. The IDs of their tasks and objects contain it, whichever query runs them.
  * @param origin the registration of that query, from the first checkpoint until the stages are released or adopted
  * @param releaseReason why the query no longer has the checkpoint that it had
+ * @param successorId the query that has adopted the stages
+ * @param inheritedAgeMillis how much older than this query the one is that planned the stages and listed their files
  */
 public record Execution(
         QueryId id,
         @Nullable QueryRegistered origin,
         Phase phase,
-        @Nullable String releaseReason) {
+        @Nullable String releaseReason,
+        @Nullable QueryId successorId,
+        long inheritedAgeMillis) {
     public enum Phase {
         OWNED,
         CHECKPOINTED,
@@ -40,6 +44,23 @@ public record Execution(
             ConnectorErrorCode.STORAGE_ERROR,
             ConnectorErrorCode.ICEBERG_CATALOG_ERROR,
             ConnectorErrorCode.ICEBERG_CATALOG_UNREADABLE);
+
+    static Execution createOwned(QueryId id, @Nullable QueryRegistered origin, long inheritedAgeMillis) {
+        return new Execution(id, origin, Phase.OWNED, null, null, inheritedAgeMillis);
+    }
+
+    Execution toCheckpoint(QueryRegistered newOrigin) {
+        return new Execution(id, newOrigin, Phase.CHECKPOINTED, null, null, inheritedAgeMillis);
+    }
+
+    Execution toReleased(@Nullable String reason) {
+        return new Execution(id, null, Phase.OWNED, reason, null, 0);
+    }
+
+    Execution toTransferred(QueryId newSuccessorId) {
+        return new Execution(
+                id, null, Phase.TRANSFERRED, "it was resumed as query " + newSuccessorId, newSuccessorId, 0);
+    }
 
     static boolean isResumableAfter(Failure failure) {
         return RESUMABLE_ERRORS.stream().anyMatch(failure::hasCode);

@@ -119,7 +119,7 @@ public final class Query {
                 Resumption.COMPLETE,
                 Suspicion.createCleared(0, epochMillis),
                 Delivery.INITIAL,
-                new Execution(registration.queryId(), null, Execution.Phase.OWNED, null),
+                Execution.createOwned(registration.queryId(), null, 0),
                 null));
     }
 
@@ -183,6 +183,11 @@ public final class Query {
 
     public boolean hasCheckpoint() {
         return execution.phase() == Execution.Phase.CHECKPOINTED;
+    }
+
+    /** Returns the query that has resumed this one. */
+    public Optional<QueryId> findSuccessorId() {
+        return Optional.ofNullable(execution.successorId());
     }
 
     /** Returns whether this query, or one that resumes it, may still run tasks of its stages. */
@@ -259,6 +264,11 @@ public final class Query {
     /** Returns the time since the registration, without the steps of the clock. */
     public long getAgeMillis(long epochMillis) {
         return epochMillis - createdEpochMillis - stepsSinceCreationMillis;
+    }
+
+    /** Like {@link #getAgeMillis}, for the query that listed the files. That is an earlier one if this query has resumed it. */
+    public long getPlanAgeMillis(long epochMillis) {
+        return getAgeMillis(epochMillis) + execution.inheritedAgeMillis();
     }
 
     /** Returns the time since the admission, without the steps of the clock, or 0. */
@@ -566,7 +576,12 @@ public final class Query {
      * stages are released, since which of them were saved first depends on timing.
      */
     void onSharedInputOverflow(StageState stage, Failure failure, long epochMillis, EntryEffects effects) {
-        if (stage.getId() < step.firstStageId() || step.overflowCount() >= SharedInput.MAX_OVERFLOW_COUNT) {
+        // A resumed query must not take a new snapshot, which would be much later than those of its other tables.
+        boolean repeatsSnapshot = ownsAdoptedStages()
+                && getStepStages().stream().anyMatch(each -> each.getPlan().takesSnapshot());
+        if (stage.getId() < step.firstStageId()
+                || step.overflowCount() >= SharedInput.MAX_OVERFLOW_COUNT
+                || repeatsSnapshot) {
             fail(failure, epochMillis, effects);
             return;
         }
@@ -709,21 +724,37 @@ public final class Query {
         acceptedPlan = null;
         effects.queries().add(this);
         Failure failure = newOutcome.failure();
-        if (failure != null
-                && Execution.isResumableAfter(failure)
-                && !isCommitting()
-                && sumTotals(StageTotals::completedTaskCount) > 0) {
-            execution = new Execution(execution.id(), getOrigin(), Execution.Phase.CHECKPOINTED, null);
+        if (failure == null
+                || !Execution.isResumableAfter(failure)
+                || isCommitting()
+                || sumTotals(StageTotals::completedTaskCount) == 0) {
+            releaseStages(execution.toReleased(null), effects);
+        } else if (!hasSavedAllSnapshots()) {
+            releaseStages(
+                    execution.toReleased("it had not saved its snapshot of a database, which may have changed since"),
+                    effects);
+        } else {
+            execution = execution.toCheckpoint(getOrigin());
             change = change == null ? null : change.withPhase(Change.Phase.SUSPENDED, true);
             stages.forEach(stage -> stage.setNeeded(false));
-        } else {
-            releaseStages(Execution.Phase.OWNED, null, effects);
         }
+    }
+
+    /** A snapshot of a volatile table is taken by its task. That of an abandoned step is taken again, so it does not count. */
+    private boolean hasSavedAllSnapshots() {
+        int snapshotCount = admission == null ? 0 : admission.snapshotCount();
+        return snapshotCount == 0
+                || (step.overflowCount() == 0
+                        && stages.stream()
+                                        .filter(stage -> stage.getPlan().takesSnapshot()
+                                                && stage.getTotals().completedTaskCount() >= stage.getTaskCount())
+                                        .count()
+                                == snapshotCount);
     }
 
     void releaseCheckpoint(String reason, EntryEffects effects) {
         if (hasCheckpoint()) {
-            releaseStages(Execution.Phase.OWNED, reason, effects);
+            releaseStages(execution.toReleased(reason), effects);
         }
     }
 
@@ -739,7 +770,10 @@ public final class Query {
         completeResumption();
         start(epochMillis);
         admittedEpochMillis = epochMillis;
-        execution = new Execution(failed.getExecutionId(), failed.getOrigin(), Execution.Phase.OWNED, null);
+        execution = Execution.createOwned(
+                failed.getExecutionId(),
+                failed.getOrigin(),
+                failed.getPlanAgeMillis(epochMillis) - getAgeMillis(epochMillis));
         admission = failed.admission;
         step = failed.step;
         fileVersions.addAll(failed.fileVersions);
@@ -751,16 +785,16 @@ public final class Query {
             change = failed.change.resume(epochMillis);
             failed.change = failed.change.afterCleanUp();
         }
-        failed.releaseStages(Execution.Phase.TRANSFERRED, "it was resumed as query " + getId(), effects);
+        failed.releaseStages(failed.execution.toTransferred(getId()), effects);
         updateStages(epochMillis, effects);
     }
 
-    private void releaseStages(Execution.Phase phase, @Nullable String reason, EntryEffects effects) {
-        execution = new Execution(execution.id(), null, phase, reason);
+    private void releaseStages(Execution released, EntryEffects effects) {
+        execution = released;
         fileVersions.clear();
         effects.queries().add(this);
         QueryResult result = Objects.requireNonNull(outcome).result();
-        if (change != null && phase != Execution.Phase.TRANSFERRED) {
+        if (change != null && released.phase() != Execution.Phase.TRANSFERRED) {
             change = change.withPhase(Change.Phase.ENDED, result != null || isCommitting());
         }
         boolean spooledResult =

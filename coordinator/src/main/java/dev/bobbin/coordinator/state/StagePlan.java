@@ -11,6 +11,7 @@ import java.util.List;
  * @param taskInputSizesBytes the estimated input size of each task
  * @param taskAffinityKeys equal for tasks that are likely to read the same remote splits; empty if the stage reads none
  * @param estimatedOutputBytes the expected size of one replica of the output
+ * @param takesSnapshot whether the stage reads the volatile tables of a catalog, as they are when it runs
  */
 public record StagePlan(
         int id,
@@ -20,7 +21,8 @@ public record StagePlan(
         long[] taskInputSizesBytes,
         int[] taskAffinityKeys,
         List<Integer> inputStageIds,
-        long estimatedOutputBytes) {
+        long estimatedOutputBytes,
+        boolean takesSnapshot) {
 
     /** Returns what is still needed when the query has ended. */
     StagePlan withoutInputs(String keptDescription) {
@@ -32,6 +34,7 @@ public record StagePlan(
                 new long[0],
                 new int[0],
                 inputStageIds,
-                estimatedOutputBytes);
+                estimatedOutputBytes,
+                takesSnapshot);
     }
 }

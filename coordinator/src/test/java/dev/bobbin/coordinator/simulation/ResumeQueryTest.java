@@ -11,6 +11,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.plan.stage.FileFingerprint;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,14 +102,81 @@ class ResumeQueryTest {
     }
 
     @Test
-    void resumedQueryOutlivesTheFailedOne() {
+    void failedQueryNamesItsSuccessorUntilBothHaveExpired() {
         options.properties.put("query.result-retention", "3s");
+        options.properties.put("query.resume-retention", "1m");
         startCluster();
         SimulatedClient failed = runUntilTimeLimit(READ, 5000);
+        cluster.events.runFor(10_000);
 
-        assertThat(resumeUntilDone(failed, SESSION).failure).isNull();
-        assertThat(cluster.checker.state.findQuery(failed.queryId)).isEmpty();
+        SimulatedClient resumed = resumeUntilDone(failed, SESSION);
+        assertThat(resumed.failure).isNull();
         assertSpoolBecomesEmpty();
+        assertThat(resumeUntilDone(failed, SESSION).failure.message())
+                .endsWith("it was resumed as query " + resumed.queryId);
+
+        cluster.events.runFor(62_000);
+        assertThat(cluster.checker.state.getQueries()).isEmpty();
+    }
+
+    @Test
+    void killOfAResumedWriteIsRefusedWithItsLatestRun() {
+        startCluster();
+        SimulatedClient failed = runUntilTimeLimit(INSERT, 3000);
+        SimulatedClient second = resumeUntilDone(failed, SESSION.withProperties(Map.of("query_max_run_time", "2s")));
+        SimulatedClient third = cluster.resume(second, SESSION);
+        cluster.events.runFor(1000);
+
+        var kill = cluster.getLeaderRequests()
+                .cancel(failed.queryId, Failure.of(StandardErrorCode.ADMINISTRATIVELY_KILLED, "Killed"));
+        var cancel = cluster.getLeaderRequests()
+                .cancel(failed.queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Canceled"));
+        cluster.runUntilDone(third);
+
+        assertThat(third.failure).isNull();
+        assertThat(kill.exceptionNow()).hasMessageContaining("it was resumed as query " + third.queryId);
+        assertThat(cancel.resultNow().hasFailedWithoutEffect()).isFalse();
+    }
+
+    @Test
+    void drainingClusterRefusesAResumeAndKeepsTheCheckpoint() {
+        startCluster();
+        SimulatedClient failed = runUntilTimeLimit(INSERT, 5000);
+
+        var _ = cluster.getLeaderRequests().setClusterDraining(true);
+        assertThat(resumeUntilDone(failed, SESSION).failure.message()).contains("while its cluster is draining");
+
+        var _ = cluster.getLeaderRequests().setClusterDraining(false);
+        assertThat(resumeUntilDone(failed, SESSION).failure).isNull();
+    }
+
+    @Test
+    void copyThatWasReplacedBeforeTheResumeFailsIt() {
+        startCluster();
+        SimulatedClient failed = runUntilTimeLimit(READ, 5000);
+        SimulatedClient second = resumeUntilDone(failed, SESSION.withProperties(Map.of("query_max_run_time", "2s")));
+        List<FileFingerprint> files = List.of(new FileFingerprint("/a", 1, cluster.events.getMillis() - 5000));
+        cluster.workers.forEach(worker -> worker.files = files);
+        cluster.events.runFor(60_000);
+
+        assertThat(resumeUntilDone(second, SESSION).failure.name()).isEqualTo("FILE_CHANGED");
+    }
+
+    @Test
+    void queryIsResumableOnlyOnceItsSnapshotOfADatabaseIsSaved() {
+        options.snapshotStageId = 1;
+        startCluster();
+        QuerySpec spec = QuerySpec.of(
+                StageSpec.of(0, TASK_COUNT, List.of(), 200),
+                StageSpec.of(1, 1, List.of(), 10_000),
+                StageSpec.of(2, 1, List.of(0, 1), 20_000));
+
+        assertThat(resumeUntilDone(runUntilTimeLimit(spec, 8000), SESSION)
+                        .failure
+                        .message())
+                .contains("it had not saved its snapshot");
+        assertThat(resumeUntilDone(runUntilTimeLimit(spec, 20_000), SESSION).failure)
+                .isNull();
     }
 
     @ParameterizedTest

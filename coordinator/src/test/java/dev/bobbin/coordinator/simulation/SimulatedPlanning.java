@@ -19,6 +19,7 @@ import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.client.Run;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -58,14 +59,16 @@ record SimulatedPlanning(SimulatedCoordinator process) implements QueryPlanning 
                             : null,
                     new byte[QUERY_INPUTS_BYTES],
                     reservedBytes,
-                    TASK_INPUT_SIZE_BYTES);
+                    TASK_INPUT_SIZE_BYTES,
+                    process.cluster.options.snapshotStageId == null ? 0 : 1);
             return new Run(createStep(query.queryId(), 0, Query.digestWinners(List.of()), admission));
         });
     }
 
     @Override
-    public CompletableFuture<Void> checkAccess(QueryRegistered caller, QueryRegistered origin, Admission admission) {
-        return completeLater(() -> null);
+    public CompletableFuture<Optional<Answer>> checkAccess(
+            QueryRegistered caller, QueryRegistered origin, Admission admission) {
+        return completeLater(Optional::empty);
     }
 
     @Override
@@ -135,7 +138,8 @@ record SimulatedPlanning(SimulatedCoordinator process) implements QueryPlanning 
                                 .map(process.cluster.options.affinityKeys)
                                 .toArray(),
                 stage.behavior() == Behavior.MALFORMED_PLAN ? List.of(stage.id() + 1) : stage.inputIds(),
-                stage.taskCount() * stage.taskOutputBytes());
+                stage.taskCount() * stage.taskOutputBytes(),
+                Integer.valueOf(stage.id()).equals(process.cluster.options.snapshotStageId));
     }
 
     private <T> CompletableFuture<T> completeLater(Supplier<T> work) {

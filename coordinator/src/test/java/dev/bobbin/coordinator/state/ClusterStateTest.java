@@ -45,7 +45,7 @@ class ClusterStateTest {
 
     @BeforeEach
     void admitQuery() {
-        Admission admission = new Admission(List.of(), false, false, "", null, new byte[1], 0, 0);
+        Admission admission = new Admission(List.of(), false, false, "", null, new byte[1], 0, 0, 0);
         apply(
                 new SpoolNodeRegistered(FIRST_NODE),
                 new SpoolNodeRegistered(SECOND_NODE),
@@ -198,8 +198,8 @@ class ClusterStateTest {
     }
 
     private static StepPlanned createStep(int index, List<SavedObject> winners, Admission admission) {
-        StagePlan stage =
-                new StagePlan(index, "", new byte[1], List.of(new byte[1]), new long[1], new int[0], List.of(), 0);
+        StagePlan stage = new StagePlan(
+                index, "", new byte[1], List.of(new byte[1]), new long[1], new int[0], List.of(), 0, false);
         return new StepPlanned(
                 QUERY_ID, index, Query.digestWinners(winners), admission, List.of(stage), new byte[1], List.of(0));
     }

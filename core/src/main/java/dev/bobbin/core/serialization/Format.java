@@ -16,7 +16,7 @@ public enum Format {
     /** Frames, the handshake, and the way {@link RecordCodec} encodes any record. */
     RPC(3),
     /** Log entries, snapshots, and the messages between coordinators. */
-    LOG(5),
+    LOG(6),
     /** Plans, splits and the other records that log entries and messages carry as bytes. */
     PLAN(6),
     WORKER_CONTROL(5),

@@ -68,6 +68,24 @@ public record Session(
                 randomSeed);
     }
 
+    public Session withTransactionId(@Nullable String newTransactionId) {
+        return new Session(
+                user,
+                groups,
+                source,
+                catalog,
+                schema,
+                timeZone,
+                locale,
+                properties,
+                preparedStatements,
+                newTransactionId,
+                clientTags,
+                clientCapabilities,
+                startEpochMillis,
+                randomSeed);
+    }
+
     public Session withProperties(Map<String, String> newProperties) {
         return withMaps(newProperties, preparedStatements);
     }

@@ -112,6 +112,13 @@ public final class Metadata {
         }
     }
 
+    /** Reports which table has {@code name}. Rules match names, so those of a table that is renamed later are unknown. */
+    public void reportIdentity(TableName name, Table table) {
+        table.findIdentity()
+                .filter(_ -> !canChange(name))
+                .ifPresent(identity -> restrictionListener.accept(name + " " + identity));
+    }
+
     /** Includes the user's groups, since a definition can call {@code current_groups()}. */
     void reportRestriction(@Nullable Object... parts) {
         List<String> groups = session.groups();

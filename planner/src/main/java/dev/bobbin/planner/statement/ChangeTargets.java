@@ -140,7 +140,9 @@ record ChangeTargets(Node statement, AnalysisContext context) {
      */
     <T> T begin(Function<String, T> beginWithKey) {
         return locateErrors(
-                statement, () -> beginWithKey.apply(UUID.randomUUID().toString().replace("-", "")));
+                statement,
+                () -> beginWithKey.apply(context.findChangeKey()
+                        .orElseGet(() -> UUID.randomUUID().toString().replace("-", ""))));
     }
 
     PlannedStatement planDefinitionChange(String updateType, Function<String, ChangeHandle> beginWithKey) {

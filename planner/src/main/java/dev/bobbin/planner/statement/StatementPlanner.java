@@ -80,8 +80,11 @@ import org.jspecify.annotations.Nullable;
 public final class StatementPlanner {
     private final TableResolver resolver;
     private final Session session;
+    private final @Nullable String changeKey;
 
-    public StatementPlanner(Metadata metadata, Session session) {
+    /** @param changeKey the idempotency key of the statement's change, or null for a new one */
+    public StatementPlanner(Metadata metadata, Session session, @Nullable String changeKey) {
+        this.changeKey = changeKey;
         this.resolver = new TableResolver(metadata);
         this.session = session;
     }
@@ -218,6 +221,7 @@ public final class StatementPlanner {
 
     private AnalysisContext createContext(
             ParsedStatement source, @Nullable Map<NodeRef<Parameter>, Expression> parameterValues) {
-        return new AnalysisContext(QueryAnalyzer::analyzeQuery, resolver, session, source, parameterValues);
+        return new AnalysisContext(QueryAnalyzer::analyzeQuery, resolver, session, source, parameterValues)
+                .withChangeKey(changeKey);
     }
 }

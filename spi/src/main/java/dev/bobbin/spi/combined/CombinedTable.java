@@ -35,6 +35,10 @@ public final class CombinedTable implements Table {
     private final int memberCount;
     private final long rowCount;
 
+    public static boolean isCombined(TableHandle table) {
+        return table.pushdowns().stream().anyMatch(Pushdown.Combination.class::isInstance);
+    }
+
     public CombinedTable(List<Pushdown.Member> members, Function<TableHandle, Table> tables) {
         handle = new TableHandle(members.getFirst().table().catalog(), "$system", "$snapshot", new byte[0])
                 .withPushdown(new Pushdown.Combination(members));

@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AutoClose;
@@ -73,6 +74,33 @@ class ResumeQueryIT {
 
         assertThatThrownBy(() -> execute(formatCall(failedId))).hasMessageContaining("it was resumed as query");
         assertThat(cluster.query("SELECT count(*) FROM iceberg.s.sums")).containsExactly(List.of(500L));
+    }
+
+    @Test
+    void resumeOfAWriteIsRefusedInATransactionAndUnderAnotherKey() throws IOException, SQLException {
+        execute("CREATE TABLE iceberg.s.guarded (k bigint, s double)");
+        String call = formatCall(failQuery("INSERT INTO iceberg.s.guarded " + SUMS));
+
+        try (Connection connection = cluster.connect("system", "runtime");
+                Statement statement = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            assertThatThrownBy(() -> statement.executeLargeUpdate(call)).hasMessageContaining("only with autocommit");
+        }
+        assertThatThrownBy(() -> execute(call, Map.of("idempotency_key", "load")))
+                .hasMessageContaining("under the idempotency_key 'load'");
+
+        assertThat(execute(call)).isEqualTo(500);
+    }
+
+    @Test
+    void resumeReturnsTheResultOfARepetitionUnderItsKey() throws IOException, SQLException {
+        Map<String, String> key = Map.of("idempotency_key", "creation");
+        String sql = "CREATE TABLE iceberg.s.keyed AS " + SUMS;
+        String failedId = failQuery(sql, key);
+        execute(sql, key);
+
+        assertThat(execute(formatCall(failedId))).isEqualTo(500);
+        assertThat(cluster.query("SELECT count(*) FROM iceberg.s.keyed")).containsExactly(List.of(500L));
     }
 
     @Test
@@ -143,11 +171,16 @@ class ResumeQueryIT {
         }
     }
 
-    /** Holds the query's second stage until a time limit, which doubles until the query has saved a task. Returns the query's ID. */
     private static String failQuery(String sql) throws IOException, SQLException {
+        return failQuery(sql, Map.of());
+    }
+
+    /** Holds the query's second stage until a time limit, which doubles until the query has saved a task. Returns the query's ID. */
+    private static String failQuery(String sql, Map<String, String> properties) throws IOException, SQLException {
         Path holdFile = Files.writeString(directory.resolve("hold"), "");
         try (Connection connection = cluster.connect("system", "runtime");
                 Statement statement = connection.createStatement()) {
+            properties.forEach(connection.unwrap(TrinoConnection.class)::setSessionProperty);
             for (int limitSeconds = 1; limitSeconds <= 64; limitSeconds *= 2) {
                 connection.unwrap(TrinoConnection.class).setSessionProperty("query_max_run_time", limitSeconds + "s");
                 Throwable failure = catchThrowable(() -> ProcessCluster.readRows(statement.executeQuery(sql)));
@@ -176,8 +209,13 @@ class ResumeQueryIT {
     }
 
     private static long execute(String sql) throws SQLException {
+        return execute(sql, Map.of());
+    }
+
+    private static long execute(String sql, Map<String, String> properties) throws SQLException {
         try (Connection connection = cluster.connect("system", "runtime");
                 Statement statement = connection.createStatement()) {
+            properties.forEach(connection.unwrap(TrinoConnection.class)::setSessionProperty);
             return statement.executeLargeUpdate(sql);
         }
     }

@@ -143,7 +143,8 @@ final class ScriptedQuery {
                     case "INSERT", "EXPLAIN", "CALL", "ALTER" -> StatementEffect.CHANGE;
                     default -> StatementEffect.NONE;
                 },
-                false);
+                false,
+                null);
     }
 
     private QueryResult getResult() {

@@ -21,11 +21,13 @@ record TableLocations(FileStorage storage, String root, DroppedTables droppedTab
     private static final Pattern RESERVED_PATH =
             Pattern.compile("(?is)catalog-log.*|(.*/)?\\.bobbin.*|.*/(data|metadata)(/.*)?|.*-[0-9a-f]{32}/.*");
 
-    /** Returns {@code requested} in the spelling of {@code root}. */
-    String checkLocation(String requested) {
+    /** Returns {@code requested} in the spelling of {@code root}. It may have the files that the change with {@code key} has written. */
+    String checkLocation(String requested, String key) {
         String location = resolveLocation(root, requested, "");
-        if (!isFree(location)) {
-            throw createError(requested, "is not empty");
+        if (!isFree(location, key)) {
+            throw createError(
+                    requested,
+                    "is not empty. If it has the files of a failed query, resume_query continues that query, and kill_query deletes them");
         }
         return location;
     }
@@ -55,10 +57,13 @@ record TableLocations(FileStorage storage, String root, DroppedTables droppedTab
     }
 
     /** Returns whether {@code location} has no files, or only those of tables that were dropped there. */
-    private boolean isFree(String location) {
+    private boolean isFree(String location, String key) {
         Set<String> droppedUuids = droppedTables.listUuids(location);
         Map<String, Instant> files = Maps.filterKeys(
-                storage.listAllFiles(location), file -> !IcebergLocations.isCommitMarker(file) && !file.endsWith("/"));
+                storage.listAllFiles(location),
+                file -> !IcebergLocations.isCommitMarker(file)
+                        && !file.endsWith("/")
+                        && !file.startsWith(location + "/data/" + key + "/"));
         return files.isEmpty()
                 || (!droppedUuids.isEmpty()
                         && files.keySet().stream()

@@ -216,7 +216,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
         return requested == null
                 ? chosen
                 : new TableLocations(storage, metastore.get().getLocationRoot(chosen), new DroppedTables(garbage))
-                        .checkLocation(requested);
+                        .checkLocation(requested, key);
     }
 
     @Override

@@ -253,6 +253,11 @@ public final class IcebergSnapshot implements TableContents {
     }
 
     @Override
+    public Optional<String> findIdentity() {
+        return Optional.ofNullable(metadata.uuid());
+    }
+
+    @Override
     public List<String> listBranches() {
         return List.copyOf(
                 Maps.filterValues(metadata.refs(), SnapshotRef::isBranch).keySet());

@@ -71,6 +71,9 @@ public final class EndedQueries {
     /** Called when the query has ended, and when its result has been released. */
     public void onQueryChanged(Query query) {
         retentions.putIfAbsent(query.getId(), startRetention(query, 0));
+        if (query.findSuccessorId().isPresent()) {
+            recordRequest(query.getId());
+        }
         long resultBytes = ClusterState.REPLICA_COUNT * query.sumSavedBytes(StageState::isNeeded);
         setResultBytes(query, query.isResultEvictable() ? 0 : resultBytes);
         if (query.isResultEvictable() && resultBytes > 0) {
@@ -133,10 +136,18 @@ public final class EndedQueries {
             long idleMillis = getIdleMillis(retention);
             boolean retained =
                     query.isDetached() && idleMillis < context.getSettings().detachedResultRetentionMillis();
-            if (query.canExpire() && !retained) {
+            if (query.canExpire() && !retained && !isLinkRetained(query, idleMillis)) {
                 expireQuery(query);
             }
         }
+    }
+
+    /** Only a resumed query tells a second call, or a kill, which query has its write. */
+    private boolean isLinkRetained(Query query, long idleMillis) {
+        return query.findSuccessorId()
+                .filter(successorId -> idleMillis < context.getSettings().resumeRetentionMillis()
+                        || context.getState().findQuery(successorId).isPresent())
+                .isPresent();
     }
 
     private void expireQuery(Query query) {
@@ -154,7 +165,13 @@ public final class EndedQueries {
             Optional<Query> committed = context.getState()
                     .findQuery(queryId)
                     .filter(query -> query.isCommitting() || query.hasCommittedChange());
-            if (committed.isPresent()) {
+            Optional<QueryId> successorId = context.getState().findLastSuccessorId(queryId);
+            if (successorId.isPresent()) {
+                onRefused.accept(Failure.of(
+                        StandardErrorCode.NOT_SUPPORTED,
+                        "Query %s cannot be killed, because it was resumed as query %s. Kill that query instead"
+                                .formatted(queryId, successorId.get())));
+            } else if (committed.isPresent()) {
                 onRefused.accept(Failure.of(
                         StandardErrorCode.NOT_SUPPORTED,
                         "Query %s cannot be killed, because it is committing or has committed its change%s"

@@ -118,7 +118,8 @@ final class StatusReporter {
                                 - query.getStartedEpochMillis()
                         : 0,
                 getEffect(query),
-                Checkpoints.isResumable(query, context.getSettings()));
+                Checkpoints.isResumable(query, context.getSettings()),
+                context.getState().findLastSuccessorId(query.getId()).orElse(null));
     }
 
     private static StatementEffect getEffect(Query query) {

@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.step;
 
+import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.QueryResult;
 import dev.bobbin.coordinator.scheduler.QueryPlanning;
 import dev.bobbin.coordinator.scheduler.capacity.AdmissionQueue;
@@ -105,7 +106,8 @@ public final class StatementStarter {
     }
 
     private void authorizeResume(QueryRun run, QueryPlanning.Resume resume) {
-        Optional<Failure> refusal = findResumeRefusal(run, resume.failedQueryId());
+        Optional<Failure> refusal =
+                findResumeRefusal(run, resume.failedQueryId()).or(() -> findDrainRefusal(resume.failedQueryId()));
         if (refusal.isPresent()) {
             onPlanningFailed(run, refusal.get());
             return;
@@ -117,8 +119,18 @@ public final class StatementStarter {
                         run.getState().getRegistration(),
                         failed.getOrigin(),
                         Objects.requireNonNull(failed.getAdmission())),
-                _ -> onPlanned(run, () -> prepareAction(run, resume)),
+                answer -> onPlanned(run, () -> prepareAction(run, answer.isPresent() ? answer.get() : resume)),
                 failure -> onPlanningFailed(run, failure));
+    }
+
+    /** A cluster is drained only after its drain is logged, and may be emptied from then on. */
+    private Optional<Failure> findDrainRefusal(QueryId failedQueryId) {
+        return context.getState().isClusterDraining()
+                ? Optional.of(Failure.of(
+                        CoordinatorErrorCode.QUERY_NOT_RESUMABLE,
+                        "Query %s cannot be resumed while its cluster is draining. Resume it when the cluster is active, or run the statement again"
+                                .formatted(failedQueryId)))
+                : Optional.empty();
     }
 
     /** The plan has its user's rights, so not even an administrator resumes the query of another. */

@@ -185,7 +185,8 @@ final class AttemptTracker {
     private void recordSuccess(AttemptRun attempt, AttemptSucceeded result) {
         Query query = attempt.getStage().getQuery().getState();
         FileFingerprint replaced = query.getFileVersions()
-                .findReplacedCopy(result.files(), result.epochMillis(), query.getAgeMillis(context.getEpochMillis()))
+                .findReplacedCopy(
+                        result.files(), result.epochMillis(), query.getPlanAgeMillis(context.getEpochMillis()))
                 .orElse(null);
         if (replaced == null) {
             proposeCommit(attempt, result);

@@ -61,6 +61,7 @@ public final class AnalysisContext implements SourceLoader {
     private final Map<TableName, List<StoredFunctions.Definition>> functions = new HashMap<>();
     private final Map<TableName, Optional<MaterializedView.Stored>> materializedViews = new LinkedHashMap<>();
     private @Nullable RefreshSources refreshSources;
+    private @Nullable String changeKey;
     private NameContext names;
     private int symbolCount;
     private int relationCount;
@@ -78,6 +79,16 @@ public final class AnalysisContext implements SourceLoader {
         this.session = session;
         this.source = source;
         this.parameterValues = parameterValues;
+    }
+
+    /** Sets the idempotency key of the statement's change, and returns this context. With null, the change gets a new key. */
+    public AnalysisContext withChangeKey(@Nullable String key) {
+        changeKey = key;
+        return this;
+    }
+
+    public Optional<String> findChangeKey() {
+        return Optional.ofNullable(changeKey);
     }
 
     public Session getSession() {
@@ -151,6 +162,7 @@ public final class AnalysisContext implements SourceLoader {
                 new TableKey(name, version),
                 _ -> Redaction.callRedacting(isPrivileged, () -> getResolver().findTable(name, version, node)));
         table.ifPresent(readTables::add);
+        table.ifPresent(found -> getResolver().metadata().reportIdentity(name, found));
         table.ifPresent(found ->
                 recordSource(sources -> sources.addTable(getResolver().metadata(), name, found, version == null)));
         if (names.insideRule()) {
