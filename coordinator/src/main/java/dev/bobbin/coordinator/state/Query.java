@@ -57,6 +57,7 @@ public final class Query {
             long admittedEpochMillis,
             long stepsSinceCreationMillis,
             long stepsSinceAdmissionMillis,
+            long stepsSinceEndMillis,
             long clientIdleMillis,
             long inheritedTaskMillis,
             boolean resultEvictable,
@@ -84,6 +85,7 @@ public final class Query {
     private long admittedEpochMillis;
     private long stepsSinceCreationMillis;
     private long stepsSinceAdmissionMillis;
+    private long stepsSinceEndMillis;
     private long clientIdleMillis;
     private long inheritedTaskMillis;
     private boolean resultEvictable;
@@ -102,6 +104,7 @@ public final class Query {
         this(new Snapshot(
                 registration,
                 epochMillis,
+                0,
                 0,
                 0,
                 0,
@@ -130,6 +133,7 @@ public final class Query {
         admittedEpochMillis = snapshot.admittedEpochMillis();
         stepsSinceCreationMillis = snapshot.stepsSinceCreationMillis();
         stepsSinceAdmissionMillis = snapshot.stepsSinceAdmissionMillis();
+        stepsSinceEndMillis = snapshot.stepsSinceEndMillis();
         clientIdleMillis = snapshot.clientIdleMillis();
         inheritedTaskMillis = snapshot.inheritedTaskMillis();
         resultEvictable = snapshot.resultEvictable();
@@ -274,6 +278,11 @@ public final class Query {
     /** Returns the time since the admission, without the steps of the clock, or 0. */
     public long getRunMillis(long epochMillis) {
         return admission == null ? 0 : epochMillis - admittedEpochMillis - stepsSinceAdmissionMillis;
+    }
+
+    /** Returns the time since the query ended, without the steps of the clock, or 0. */
+    public long getMillisSinceEnd(long epochMillis) {
+        return outcome == null ? 0 : epochMillis - outcome.epochMillis() - stepsSinceEndMillis;
     }
 
     /** Returns a lower bound of the time for which leaders have had no request from the client. */
@@ -536,6 +545,7 @@ public final class Query {
     void excludeClockStep(long stepMillis) {
         stepsSinceCreationMillis += stepMillis;
         stepsSinceAdmissionMillis += admission == null ? 0 : stepMillis;
+        stepsSinceEndMillis += hasEnded() ? stepMillis : 0;
     }
 
     void start(long epochMillis) {
@@ -818,6 +828,7 @@ public final class Query {
                 admittedEpochMillis,
                 stepsSinceCreationMillis,
                 stepsSinceAdmissionMillis,
+                stepsSinceEndMillis,
                 clientIdleMillis,
                 inheritedTaskMillis,
                 resultEvictable,

@@ -225,6 +225,18 @@ class ResumeQueryTest {
     }
 
     @Test
+    void stepOfAllClocksDoesNotEndTheRetention() {
+        startCluster();
+        SimulatedClient failed = runUntilTimeLimit(READ, 5000);
+        cluster.coordinators.forEach(member -> member.clockSkewMillis += 13 * 3_600_000);
+        cluster.events.runFor(10_000);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(10_000);
+
+        assertThat(resumeUntilDone(failed, SESSION).failure).isNull();
+    }
+
+    @Test
     void killReleasesTheCheckpoint() {
         startCluster();
         SimulatedClient failed = runUntilTimeLimit(READ, 5000);

@@ -446,7 +446,7 @@ public final class QueryQueue implements AutoCloseable {
                 return;
             }
         }
-        if (query.getAge().compareTo(timeout) > 0) {
+        if (query.getWaitTime().compareTo(timeout) > 0) {
             failQuery(
                     query,
                     Failure.of(
@@ -505,7 +505,7 @@ public final class QueryQueue implements AutoCloseable {
 
     private static void checkTimeLimit(Entry entry) {
         Duration limit = entry.query().maxRunTime();
-        if (entry.query().getAge().compareTo(limit) > 0) {
+        if (entry.query().getWaitTime().compareTo(limit) > 0) {
             throw new BobbinException(
                     StandardErrorCode.EXCEEDED_TIME_LIMIT,
                     "The query exceeded the time limit of %d ms set by %s while it waited in the gateway: %s"

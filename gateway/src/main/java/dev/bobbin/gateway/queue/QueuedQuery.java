@@ -14,6 +14,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A query that waits in the gateways. A cluster gives it a new ID when it is dispatched.
@@ -52,7 +53,10 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
                 statement.baseUri(),
                 route,
                 QuerySummary.ofQueued(queryId, statement.session(), statement.sql(), null),
-                SessionProperties.getMaxRunTime(statement.session()));
+                SessionProperties.getMaxRunTime(statement.session()),
+                System.nanoTime()
+                        - TimeUnit.MILLISECONDS.toNanos(
+                                System.currentTimeMillis() - statement.session().startEpochMillis()));
     }
 
     /** A detached statement's ID is its default idempotency key, in case a client replays its old URL after a restore of the store. */

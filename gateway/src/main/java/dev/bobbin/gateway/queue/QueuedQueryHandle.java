@@ -12,9 +12,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link QueuedQuery} that a gateway keeps in its heap. The text and the headers stay in the store.
+ *
+ * @param createdNanos the query's creation in {@link System#nanoTime}, as the wall clock gave it when this gateway loaded the query
  */
 public record QueuedQueryHandle(
-        QueryId queryId, String slug, String baseUri, StatementRoute route, QuerySummary summary, Duration maxRunTime) {
+        QueryId queryId,
+        String slug,
+        String baseUri,
+        StatementRoute route,
+        QuerySummary summary,
+        Duration maxRunTime,
+        long createdNanos) {
     public String getUser() {
         return route.user();
     }
@@ -26,6 +34,11 @@ public record QueuedQueryHandle(
 
     Duration getAge() {
         return Duration.ofMillis(System.currentTimeMillis() - summary.createdEpochMillis());
+    }
+
+    /** Like {@link #getAge}, without the steps of the clock since this gateway loaded the query. Time limits use it. */
+    Duration getWaitTime() {
+        return Duration.ofNanos(System.nanoTime() - createdNanos);
     }
 
     QuerySummary summarize(@Nullable String waitReason) {

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 
 /** Releases the checkpoints of failed queries. They count against no quota, and use only spool space and heap that nothing else needs. */
@@ -54,10 +53,9 @@ public final class Checkpoints {
     }
 
     public void enforceLimits() {
+        long epochMillis = context.getEpochMillis() - context.getClock().getUnloggedStepMillis();
         for (Query query : List.copyOf(queries)) {
-            long ageMillis = context.getEpochMillis()
-                    - Objects.requireNonNull(query.getOutcome()).epochMillis();
-            if (ageMillis >= context.getSettings().resumeRetentionMillis()) {
+            if (query.getMillisSinceEnd(epochMillis) >= context.getSettings().resumeRetentionMillis()) {
                 releaseCheckpoint(query, CoordinatorConfig.RESUME_RETENTION.name() + " has passed");
             }
         }
