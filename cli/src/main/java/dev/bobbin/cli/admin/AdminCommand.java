@@ -191,7 +191,7 @@ public final class AdminCommand {
             @Parameters(index = "0", paramLabel = "CLUSTER") String clusterId,
             @Parameters(index = "1", paramLabel = "HOST:RPC_PORT") String address)
             throws InterruptedException {
-        changeCoordinators(clusterId, new MemberChange(address, null));
+        changeCoordinators(clusterId, new MemberChange(address, null), false);
     }
 
     @Command(
@@ -199,9 +199,11 @@ public final class AdminCommand {
             description = "Remove a running or lost coordinator. At least three must remain.")
     void removeCoordinator(
             @Parameters(index = "0", paramLabel = "CLUSTER") String clusterId,
-            @Parameters(index = "1", paramLabel = "HOST:RPC_PORT") String address)
+            @Parameters(index = "1", paramLabel = "HOST:RPC_PORT") String address,
+            @Option(names = "--if-member", description = "Succeed if the coordinator is already removed.")
+                    boolean ifMember)
             throws InterruptedException {
-        changeCoordinators(clusterId, new MemberChange(null, address));
+        changeCoordinators(clusterId, new MemberChange(null, address), ifMember);
     }
 
     @Command(
@@ -210,13 +212,20 @@ public final class AdminCommand {
     void replaceCoordinator(
             @Parameters(index = "0", paramLabel = "CLUSTER") String clusterId,
             @Parameters(index = "1", paramLabel = "OLD_HOST:RPC_PORT") String oldAddress,
-            @Parameters(index = "2", paramLabel = "NEW_HOST:RPC_PORT") String newAddress)
+            @Parameters(index = "2", paramLabel = "NEW_HOST:RPC_PORT") String newAddress,
+            @Option(names = "--if-member", description = "Succeed if the coordinator is already removed.")
+                    boolean ifMember)
             throws InterruptedException {
-        changeCoordinators(clusterId, new MemberChange(newAddress, oldAddress));
+        changeCoordinators(clusterId, new MemberChange(newAddress, oldAddress), ifMember);
     }
 
-    private void changeCoordinators(String clusterId, MemberChange change) throws InterruptedException {
-        new ClusterAdmin(new AdminClient(server), clusterId).changeCoordinators(change);
+    private void changeCoordinators(String clusterId, MemberChange change, boolean ifMember)
+            throws InterruptedException {
+        ClusterAdmin cluster = new ClusterAdmin(new AdminClient(server), clusterId);
+        if (change.remove() != null && !ifMember) {
+            cluster.checkIsCoordinator(change.remove());
+        }
+        cluster.changeCoordinators(change);
         listCoordinators(clusterId);
     }
 

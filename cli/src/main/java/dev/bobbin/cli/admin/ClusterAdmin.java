@@ -63,6 +63,18 @@ final class ClusterAdmin {
         return client.get(client.createUrl("clusters", clusterId, "coordinators"), MemberListing.class);
     }
 
+    /** The leader takes the removal of an unknown address for the repetition of a completed change, so it cannot report a wrong one. */
+    void checkIsCoordinator(String address) {
+        List<String> members = fetchCoordinators().coordinators().stream()
+                .map(MemberListing.Entry::rpcAddress)
+                .toList();
+        if (!members.contains(address)) {
+            throw new CommandException(
+                    "Nothing was changed, because %s is not among the RPC addresses of the members: %s. To accept a coordinator that is already removed, add --if-member"
+                            .formatted(address, String.join(", ", members)));
+        }
+    }
+
     void changeCoordinators(MemberChange change) throws InterruptedException {
         Deadline deadline = Deadline.after(MEMBER_CHANGE_TIMEOUT);
         while (!client.post(client.createUrl("clusters", clusterId, "coordinators"), change, MemberChange.Result.class)

@@ -41,16 +41,16 @@ class CoordinatorReplacementIT extends ClusterTestBase {
             for (LocalNode replaced : coordinators) {
                 Configuration added = createReplacementConfiguration(replaced, directory);
                 addedNodes.register(CoordinatorNode.start(added, () -> {})::close);
-                assertThat(Main.createCommandLine()
-                                .execute(
-                                        "admin",
-                                        "--server",
-                                        cluster.getUri().toString(),
-                                        "replace-coordinator",
-                                        "c1",
-                                        NodeAddress.from(replaced.readConfiguration())
-                                                .toString(),
-                                        NodeAddress.from(added).toString()))
+                String oldAddress =
+                        NodeAddress.from(replaced.readConfiguration()).toString();
+                String newAddress = NodeAddress.from(added).toString();
+                assertThat(executeAdminCommand("replace-coordinator", "c1", newAddress, oldAddress))
+                        .isNotZero();
+                assertThat(executeAdminCommand("remove-coordinator", "c1", newAddress))
+                        .isNotZero();
+                assertThat(executeAdminCommand("replace-coordinator", "c1", oldAddress, newAddress))
+                        .isZero();
+                assertThat(executeAdminCommand("replace-coordinator", "c1", oldAddress, newAddress, "--if-member"))
                         .isZero();
                 cluster.kill(replaced);
                 ProcessCluster.waitUntil(
@@ -89,4 +89,11 @@ class CoordinatorReplacementIT extends ClusterTestBase {
     /** The only test leaves no cluster to restore. */
     @Override
     void restoreCluster() {}
+
+    private int executeAdminCommand(String... arguments) {
+        return Main.createCommandLine()
+                .execute(Stream.concat(
+                                Stream.of("admin", "--server", cluster.getUri().toString()), Stream.of(arguments))
+                        .toArray(String[]::new));
+    }
 }
