@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import dev.bobbin.connectors.files.export.Export;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
@@ -71,7 +72,7 @@ public class FilesCatalog implements Catalog {
     @Override
     public List<String> listTables(String schema) {
         return findSchemaDirectory(schema)
-                .map(directory -> toSqlNames(storage.listDirectories(root + "/" + directory)))
+                .map(directory -> toSqlNames(Export.listTableDirectories(storage, root + "/" + directory)))
                 .orElse(List.of());
     }
 

@@ -23,6 +23,7 @@ import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.spi.write.WritePlan;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +72,9 @@ final class WritableFilesCatalog extends FilesCatalog implements WritableCatalog
                 + findSchemaDirectory(schema)
                         .orElseThrow(() -> new BobbinException(
                                 StandardErrorCode.SCHEMA_NOT_FOUND, "Schema '%s' does not exist".formatted(schema)));
+        Optional<String> existing = findTableDirectory(parent, table);
         Export export = Export.create(
-                key, parent, findTableDirectory(parent, table).orElseGet(() -> checkNewName(table)), definition, mode);
+                key, parent, existing.orElseGet(() -> checkNewName(table)), existing.isEmpty(), definition, mode);
         return new WritePlan(
                 createHandle(key, schema + "." + table, export),
                 TableDefinition.ofColumns(export.listWrittenColumns()).columns(),

@@ -135,4 +135,17 @@ class ExportTest {
         Files.delete(Path.of(sql.queryText("SELECT \"$path\" FROM t")));
         sql.assertFails("TABLE t", "FILE_CHANGED", "exported files");
     }
+
+    @Test
+    void keepsTheNanosecondsOfATime() {
+        String query =
+                "SELECT a, ARRAY[a] AS b FROM (VALUES TIME '12:00:00.000000001', TIME '23:59:59.999999999') t(a)";
+        sql.execute("CREATE TABLE t AS " + query);
+        sql.assertRows("TABLE t", query);
+        sql.assertRows("SELECT count(*) FROM t WHERE a > TIME '23:59:59.999999'", "VALUES BIGINT '1'");
+        sql.assertFails(
+                "CREATE TABLE u AS SELECT TIME '23:59:59.9999999999' AS a",
+                "NOT_SUPPORTED",
+                "fraction of a nanosecond");
+    }
 }

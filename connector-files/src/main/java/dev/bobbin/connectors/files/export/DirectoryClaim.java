@@ -37,14 +37,11 @@ public record DirectoryClaim(String key, int fileCount, long rowCount, String fi
                 .findFirst()
                 .map(file -> readClaim(storage, file))
                 .orElse(null);
-        if (claim == null
-                || listing.stream()
-                                .filter(file -> file.location().contains(claim.key))
-                                .count()
-                        >= claim.fileCount) {
+        if (claim == null || claim.hasAllFiles(listing)) {
             return true;
         }
-        if (isPublished(storage, directory)) {
+        // The commit may have ended since the listing.
+        if (isPublished(storage, directory) && !claim.hasAllFiles(storage.listFiles(directory))) {
             throw new BobbinException(
                     ConnectorErrorCode.FILE_CHANGED,
                     "The listing of %s lacks some of the %d exported files. Run the query again or, if they were removed on purpose, delete %s"
@@ -53,16 +50,24 @@ public record DirectoryClaim(String key, int fileCount, long rowCount, String fi
         return false;
     }
 
+    private boolean hasAllFiles(List<FileEntry> listing) {
+        return listing.stream().filter(file -> file.location().contains(key)).count() >= fileCount;
+    }
+
     static Optional<DirectoryClaim> findClaim(FileStorage storage, String directory) {
         return findFile(storage, directory + "/" + FILE_NAME).map(file -> readClaim(storage, file));
     }
 
     static boolean isPublished(FileStorage storage, String directory) {
-        return findFile(storage, directory + "/" + SUCCESS_FILE_NAME).isPresent();
+        return findFile(storage, getSuccessLocation(directory)).isPresent();
     }
 
-    static void markPublished(FileStorage storage, String directory) {
-        storage.createFileIfAbsent(directory + "/" + SUCCESS_FILE_NAME, new byte[0]);
+    static String getSuccessLocation(String directory) {
+        return directory + "/" + SUCCESS_FILE_NAME;
+    }
+
+    static void removeClaim(FileStorage storage, String directory) {
+        storage.deleteFiles(List.of(directory + "/" + FILE_NAME));
     }
 
     /** Returns the claim that {@code directory} has afterward. */
@@ -84,11 +89,19 @@ public record DirectoryClaim(String key, int fileCount, long rowCount, String fi
     }
 
     /** The content never changes, but the version of a local file does when its temporary name is removed. */
-    private static DirectoryClaim readClaim(FileStorage storage, FileEntry file) {
+    static byte[] readContent(FileStorage storage, FileEntry file) {
         try (InputStream input =
                 new FileStream(storage.openFile(new FileEntry(file.location(), file.sizeBytes(), "")))) {
-            return JsonMapper.shared().readValue(input.readAllBytes(), DirectoryClaim.class);
-        } catch (IOException | JacksonException e) {
+            return input.readAllBytes();
+        } catch (IOException e) {
+            throw FileStorage.createError("read", file.location(), e);
+        }
+    }
+
+    private static DirectoryClaim readClaim(FileStorage storage, FileEntry file) {
+        try {
+            return JsonMapper.shared().readValue(readContent(storage, file), DirectoryClaim.class);
+        } catch (JacksonException e) {
             throw new BobbinException(
                     ConnectorErrorCode.FILE_CORRUPT, "The file %s is invalid".formatted(file.location()), e);
         }

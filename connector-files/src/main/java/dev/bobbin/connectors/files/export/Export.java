@@ -1,5 +1,8 @@
 package dev.bobbin.connectors.files.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.serialization.RecordCodec;
@@ -17,18 +20,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * The payload of the change that creates the table {@code directory}.
  *
+ * @param stagingDirectory hidden, and inside {@code directory}, so that whoever removes the table also removes the source of every late move
+ * @param stateDirectory hidden, and beside {@code directory}, so that it outlasts the removal of the table
+ * @param createsDirectory whether {@code directory} was absent when the statement began
  * @param columns with the types of the query
  */
 public record Export(
-        String directory, String stagingDirectory, List<Column> columns, ExportOptions options, boolean ignoresExisting)
+        String directory,
+        String stagingDirectory,
+        String stateDirectory,
+        boolean createsDirectory,
+        List<Column> columns,
+        ExportOptions options,
+        boolean ignoresExisting)
         implements DirectoryChange {
-    /** The staging directory is hidden, and on the file system of the table. */
+    private static final String HIDDEN_PREFIX = ".bobbin-export-";
+
     public static Export create(
-            String key, String schemaDirectory, String name, TableDefinition definition, SaveMode mode) {
+            String key,
+            String schemaDirectory,
+            String name,
+            boolean createsDirectory,
+            TableDefinition definition,
+            SaveMode mode) {
         if (mode == SaveMode.REPLACE
                 || definition.comment() != null
                 || definition.columns().stream().anyMatch(column -> column.comment() != null || !column.nullable())) {
@@ -38,10 +57,28 @@ public record Export(
         }
         return new Export(
                 schemaDirectory + "/" + name,
-                schemaDirectory + "/.bobbin-export-" + key,
+                schemaDirectory + "/" + name + "/" + HIDDEN_PREFIX + key,
+                schemaDirectory + "/" + getStatePrefix(name) + key,
+                createsDirectory,
                 definition.columns().stream().map(ColumnDefinition::toColumn).toList(),
                 ExportOptions.parse(definition.properties()),
                 mode == SaveMode.IGNORE);
+    }
+
+    /** Returns the names of the directories in {@code schemaDirectory}, except those in which a running export has no visible file yet. */
+    public static List<String> listTableDirectories(FileStorage storage, String schemaDirectory) {
+        List<String> names = storage.listDirectories(schemaDirectory);
+        List<String> stateNames =
+                names.stream().filter(name -> name.startsWith(HIDDEN_PREFIX)).toList();
+        return names.stream()
+                .filter(name -> stateNames.stream().noneMatch(state -> state.startsWith(getStatePrefix(name)))
+                        || !storage.listFiles(schemaDirectory + "/" + name).isEmpty())
+                .toList();
+    }
+
+    /** The hash keeps the directory's name within the file system's limit. */
+    private static String getStatePrefix(String name) {
+        return HIDDEN_PREFIX + Hashing.farmHashFingerprint64().hashString(name, UTF_8) + "-";
     }
 
     /** Returns the columns that a writer takes. It throws for a type that the format lacks. */
@@ -68,6 +105,17 @@ public record Export(
     @Override
     public void cleanUp(FileStorage storage) {
         storage.cleanDirectory(stagingDirectory, Set.of());
+        deleteEmptyDirectories(storage);
+        storage.cleanDirectory(stateDirectory, Set.of());
+    }
+
+    /** Makes the state directory exist, which hides the table's name from {@link #listTableDirectories}. */
+    void markRunning(FileStorage storage) {
+        storage.createFileIfAbsent(stateDirectory + "/" + UUID.randomUUID(), new byte[0]);
+    }
+
+    void deleteEmptyDirectories(FileStorage storage) {
+        storage.deleteEmptyDirectories(createsDirectory ? directory : stagingDirectory);
     }
 
     ExportFormat createFormat() {

@@ -20,7 +20,7 @@ final class ExportWriter implements TableWriter {
     private record OpenFile(String location, OutputFile output, ExportFormat.FileEncoder encoder) {}
 
     private final FileStorage storage;
-    private final String directory;
+    private final Export export;
     private final ExportFormat format;
     private final long memoryLimitBytes;
     private final PendingFiles pendingFiles;
@@ -32,13 +32,16 @@ final class ExportWriter implements TableWriter {
     ExportWriter(FileStorage storage, Export export, long memoryLimitBytes) {
         this.storage = storage;
         this.memoryLimitBytes = memoryLimitBytes / 4 * 3;
-        directory = export.stagingDirectory();
+        this.export = export;
         format = export.createFormat();
         pendingFiles = new PendingFiles(memoryLimitBytes / 4);
     }
 
     @Override
     public void append(Batch batch) {
+        if (openFile == null && finishedFiles.isEmpty()) {
+            export.markRunning(storage);
+        }
         OpenFile file = openFile == null ? startFile() : openFile;
         file.encoder().append(batch);
         openRowCount += batch.rowCount();
@@ -79,7 +82,7 @@ final class ExportWriter implements TableWriter {
     }
 
     private OpenFile startFile() {
-        String location = directory + "/" + UUID.randomUUID();
+        String location = export.stagingDirectory() + "/" + UUID.randomUUID();
         OutputFile output = storage.createFile(location);
         openFile = new OpenFile(location, output, format.createEncoder(output, memoryLimitBytes));
         openRowCount = 0;

@@ -120,7 +120,7 @@ record ParquetExportFormat(List<Column> columns, String codec) implements Export
                     SimpleType.VARBINARY -> type;
             case DecimalType _ -> type;
             case VarcharType _, CharType _ -> VarcharType.VARCHAR;
-            case TimeType time when !time.withZone() -> new TimeType(6, false);
+            case TimeType time when !time.withZone() -> new TimeType(Math.max(time.precision(), 6), false);
             case TimestampType timestamp -> new TimestampType(timestamp.precision() > 6 ? 9 : 6, timestamp.withZone());
             default ->
                 throw new BobbinException(

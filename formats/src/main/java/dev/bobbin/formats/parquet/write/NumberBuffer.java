@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds booleans, integers and floating-point numbers as the bits of their PLAIN encoding. */
 final class NumberBuffer implements ValueBuffer {
+    private static final long PICOS_PER_NANO = 1000;
 
     private final FieldDefinition field;
     private final Type physicalType;
@@ -45,8 +46,13 @@ final class NumberBuffer implements ValueBuffer {
         }
         switch (vector) {
             case LongVector longs
-            when field.type() instanceof TimeType ->
-                appendConverted(rows, count, row -> longs.values()[row] / PICOS_PER_MICRO);
+            when field.type() instanceof TimeType time ->
+                appendConverted(
+                        rows,
+                        count,
+                        time.precision() > TimestampType.MAX_SHORT_PRECISION
+                                ? row -> toNanosOfDay(longs.values()[row])
+                                : row -> longs.values()[row] / PICOS_PER_MICRO);
             case LongVector longs -> appendLongs(longs.values(), rows, count);
             case DoubleVector doubles
             when physicalType == Type.FLOAT ->
@@ -64,6 +70,16 @@ final class NumberBuffer implements ValueBuffer {
                 throw new IllegalArgumentException("Field %s cannot hold a %s".formatted(field, vector.getClass()));
         }
         valueCount += count;
+    }
+
+    private long toNanosOfDay(long picos) {
+        if (picos % PICOS_PER_NANO != 0) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "'%s' has a time with a fraction of a nanosecond, which Parquet cannot store; cast it to time(9) or varchar"
+                            .formatted(field.name()));
+        }
+        return picos / PICOS_PER_NANO;
     }
 
     private void appendLongs(long[] source, int[] rows, int count) {

@@ -58,10 +58,10 @@ final class SchemaElements {
                         .setConverted_type(ConvertedType.UTF8)
                         .setLogicalType(LogicalType.STRING(new StringType()));
             case DecimalType decimal -> setDecimalType(element, decimal);
-            case TimeType _ ->
+            case TimeType time ->
                 element.setType(Type.INT64)
                         .setLogicalType(LogicalType.TIME(
-                                new org.apache.parquet.format.TimeType(false, TimeUnit.MICROS(new MicroSeconds()))));
+                                new org.apache.parquet.format.TimeType(false, getUnit(time.precision()))));
             case TimestampType timestamp -> setTimestampType(element, timestamp);
             case ArrayType _ ->
                 element.setNum_children(1)
@@ -105,12 +105,17 @@ final class SchemaElements {
 
     private static SchemaElement setTimestampType(SchemaElement element, TimestampType type) {
         boolean nanos = type.precision() > TimestampType.MAX_SHORT_PRECISION;
-        TimeUnit unit = nanos ? TimeUnit.NANOS(new NanoSeconds()) : TimeUnit.MICROS(new MicroSeconds());
         if (!nanos) {
             element.setConverted_type(ConvertedType.TIMESTAMP_MICROS);
         }
         return element.setType(Type.INT64)
-                .setLogicalType(
-                        LogicalType.TIMESTAMP(new org.apache.parquet.format.TimestampType(type.withZone(), unit)));
+                .setLogicalType(LogicalType.TIMESTAMP(
+                        new org.apache.parquet.format.TimestampType(type.withZone(), getUnit(type.precision()))));
+    }
+
+    private static TimeUnit getUnit(int precision) {
+        return precision > TimestampType.MAX_SHORT_PRECISION
+                ? TimeUnit.NANOS(new NanoSeconds())
+                : TimeUnit.MICROS(new MicroSeconds());
     }
 }
