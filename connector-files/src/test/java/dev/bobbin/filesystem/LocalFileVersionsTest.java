@@ -129,6 +129,16 @@ class LocalFileVersionsTest {
         assertThatThrownBy(() -> scanFirstSplit(getRemoteHandle())).hasMessageContaining("a.parquet changed");
     }
 
+    @Test
+    void readsAReplacedDeclarationOfPartitionColumnsAgain() throws IOException {
+        String template =
+                "{\"columns\": {\"amount\": \"%s\", \"day\": \"bigint\"}, \"inferColumns\": false, \"partitionColumns\": [\"day\"]}";
+        listFile("_schema.json", template.formatted("bigint"), true);
+        rewriteFile(template.formatted("double"));
+
+        assertThat(Scans.describeColumns(Scans.getTable(catalog, "s", "t"))).contains("amount double");
+    }
+
     private String createParquetText(String values) throws Exception {
         Path output = root.resolve("output.parquet");
         DuckDb.execute("COPY (SELECT unnest([%s]) AS n) TO '%s' (COMPRESSION uncompressed)".formatted(values, output));

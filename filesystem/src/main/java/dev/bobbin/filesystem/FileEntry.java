@@ -19,7 +19,7 @@ public record FileEntry(String location, long sizeBytes, String version) {
         return new BobbinException(
                 ConnectorErrorCode.FILE_CHANGED,
                 version.isEmpty()
-                        ? "File %s does not have the %d bytes that its table records for it"
+                        ? "File %s does not have the %d bytes that its table records for it, or was overwritten during the query"
                                 .formatted(location, sizeBytes)
                         : "File %s changed or was removed after the query listed it".formatted(location));
     }

@@ -11,6 +11,7 @@ public interface InputFile extends AutoCloseable {
         }
     }
 
+    /** An object that was opened without a version has that of its first read from then on. */
     FileEntry getEntry();
 
     /** Reads exactly {@code length} bytes. */

@@ -57,6 +57,14 @@ public final class LocalFileVersions {
         }
     }
 
+    /** Like {@link FileStorage#describeFile}, but a local file has the version that a listing gives it. */
+    public static FileEntry describeListedFile(FileStorage storage, String location) {
+        FileEntry file = storage.describeFile(location);
+        return LocalStorage.isLocalLocation(location)
+                ? describeLocalCopy(new FileEntry(location, file.sizeBytes(), file.version() + SEPARATOR))
+                : file;
+    }
+
     static String getVersion(BasicFileAttributes attributes) {
         return Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
     }

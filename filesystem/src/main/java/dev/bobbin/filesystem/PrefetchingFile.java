@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Hides the latency of an object store: announced ranges are fetched in blocks, through the scan's {@link PrefetchQueue}. */
 final class PrefetchingFile implements InputFile {
@@ -17,7 +18,7 @@ final class PrefetchingFile implements InputFile {
 
     private record Block(PlannedRead read, PrefetchQueue.Fetch fetch) {}
 
-    private final FileEntry entry;
+    private final Supplier<FileEntry> entry;
     private final Function<Range, CompletableFuture<byte[]>> fetcher;
     private final Runnable cacheInvalidator;
     private final PrefetchQueue.SplitFetches fetches = PrefetchQueue.getCurrentSplit();
@@ -27,6 +28,11 @@ final class PrefetchingFile implements InputFile {
     private final Map<Boolean, List<Block>> unreadBlocks = new TreeMap<>();
 
     PrefetchingFile(FileEntry entry, Function<Range, CompletableFuture<byte[]>> fetcher, Runnable cacheInvalidator) {
+        this(() -> entry, fetcher, cacheInvalidator);
+    }
+
+    PrefetchingFile(
+            Supplier<FileEntry> entry, Function<Range, CompletableFuture<byte[]>> fetcher, Runnable cacheInvalidator) {
         this.entry = entry;
         this.fetcher = fetcher;
         this.cacheInvalidator = cacheInvalidator;
@@ -34,7 +40,7 @@ final class PrefetchingFile implements InputFile {
 
     @Override
     public FileEntry getEntry() {
-        return entry;
+        return entry.get();
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -130,9 +131,16 @@ public final class S3Storage implements FileStorage {
 
     @Override
     public InputFile openFile(FileEntry file) {
-        return file.version().isEmpty()
-                ? new PrefetchingFile(file, range -> startFetch(file, range), () -> {})
-                : openCachedFile(file, file.version());
+        if (!file.version().isEmpty()) {
+            return openCachedFile(file, file.version());
+        }
+        AtomicReference<@Nullable String> firstVersion = new AtomicReference<>();
+        Predicate<String> acceptsVersion =
+                version -> firstVersion.compareAndSet(null, version) || version.equals(firstVersion.get());
+        return new PrefetchingFile(
+                () -> new FileEntry(file.location(), file.sizeBytes(), Strings.nullToEmpty(firstVersion.get())),
+                range -> startFetch(file, range, acceptsVersion),
+                () -> {});
     }
 
     @Override
@@ -141,16 +149,21 @@ public final class S3Storage implements FileStorage {
     }
 
     private InputFile openCachedFile(FileEntry file, String version) {
+        Predicate<String> acceptsVersion = file.version().isEmpty() ? _ -> true : file.version()::equals;
         RangeCache.FileKey key = new RangeCache.FileKey(catalog, file.location(), file.sizeBytes(), version);
         return new PrefetchingFile(
                 file,
                 range -> cache.startRead(
-                        key, range.offset(), Math.toIntExact(range.length()), () -> startFetch(file, range)),
+                        key,
+                        range.offset(),
+                        Math.toIntExact(range.length()),
+                        () -> startFetch(file, range, acceptsVersion)),
                 () -> cache.invalidateFile(key));
     }
 
-    private CompletableFuture<byte[]> startFetch(FileEntry file, InputFile.Range range) {
-        return hedgedReads.startRead(range.length(), () -> fetchRange(file, range));
+    private CompletableFuture<byte[]> startFetch(
+            FileEntry file, InputFile.Range range, Predicate<String> acceptsVersion) {
+        return hedgedReads.startRead(range.length(), () -> fetchRange(file, range, acceptsVersion));
     }
 
     @Override
@@ -264,7 +277,7 @@ public final class S3Storage implements FileStorage {
         }
     }
 
-    private byte[] fetchRange(FileEntry file, InputFile.Range range) {
+    private byte[] fetchRange(FileEntry file, InputFile.Range range, Predicate<String> acceptsVersion) {
         ObjectName name = ObjectName.parse(file.location());
         GetObjectRequest.Builder request = GetObjectRequest.builder()
                 .bucket(name.bucket())
@@ -279,7 +292,7 @@ public final class S3Storage implements FileStorage {
                         // Not every compatible server honors If-Match.
                         if (!hasRange(response, range)
                                 || reportsOtherSize(response.contentRange(), file)
-                                || !(file.version().isEmpty() || file.version().equals(response.eTag()))) {
+                                || !acceptsVersion.test(Strings.nullToEmpty(response.eTag()))) {
                             body.abort();
                             return Optional.<byte[]>empty();
                         }

@@ -63,10 +63,8 @@ record DeltaCatalog(String name, TableLocator locator, FileStorage storage, Foot
 
     @Override
     public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
-        DeltaSplit part = RecordCodec.decode(split.payload(), DeltaSplit.class);
-        return part.file()
-                .loadFooter(storage, footers, RecordCodec.decode(table.payload(), DeltaSchema.class))
-                .openScan(storage, part.range(), request);
+        return RecordCodec.decode(split.payload(), DeltaSplit.class)
+                .openScan(storage, footers, RecordCodec.decode(table.payload(), DeltaSchema.class), request);
     }
 
     @Override

@@ -3,11 +3,16 @@ package dev.bobbin.connectors.delta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.connectors.delta.planning.DeltaCache;
+import dev.bobbin.connectors.delta.planning.DeltaLog;
+import dev.bobbin.connectors.delta.planning.DeltaTable;
 import dev.bobbin.connectors.delta.schema.DeltaTypes;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.Pushdown;
@@ -165,5 +170,54 @@ class DeltaCatalogTest {
                         .table()
                         .listSplits(List.of(), Expression.TRUE))
                 .hasSize(1);
+    }
+
+    @Test
+    void aLogThatLostItsLatestVersionIsAnError() throws IOException {
+        table.setSchema("long").commitVersion(0);
+        assertThat(readRows()).isEmpty();
+        Files.writeString(table.resolveFile("_delta_log/_last_checkpoint"), "{\"version\": 1}");
+
+        assertThatThrownBy(this::readRows).hasMessageContainingAll("ends at version 0", "_last_checkpoint");
+        assertThat(countRows(new TableVersion.SnapshotId(0))).isZero();
+    }
+
+    @Test
+    void aCommitAfterTheListingIsNoError() throws IOException {
+        table.setSchema("long").commitVersion(0);
+        Files.writeString(table.resolveFile("_delta_log/_last_checkpoint"), "{\"version\": 1}");
+        DeltaLog log = DeltaLog.findLog(
+                        new LocalStorage(), table.resolveFile("").toString())
+                .orElseThrow();
+        table.addFile("a.parquet", "1", "SELECT 1 AS value").commitVersion(1);
+
+        assertThat(DeltaTable.load(new DeltaCache(), new FooterCache(), log, null)
+                        .getRowCount())
+                .isZero();
+    }
+
+    @Test
+    void verifiesTheFilesAgainstTheChecksumFile() throws IOException {
+        table.setSchema("long").addFile("a.parquet", "1", "SELECT 1 AS value").commitVersion(0);
+        long sizeBytes = Files.size(table.resolveFile("a.parquet"));
+        Path checksum = table.resolveFile("_delta_log/00000000000000000000.crc");
+        String template = "{\"numFiles\": %d, \"tableSizeBytes\": %d}";
+        for (String content : List.of(template.formatted(1, sizeBytes), "{\"numFi", "")) {
+            Files.writeString(checksum, content);
+            assertThat(readRows()).hasSize(1);
+        }
+        for (String content : List.of(template.formatted(2, sizeBytes), template.formatted(1, 10 * sizeBytes))) {
+            Files.writeString(checksum, content);
+            assertThatThrownBy(this::readRows).hasMessageContaining("00000000000000000000.crc records");
+        }
+    }
+
+    @Test
+    void aFileThatWasOverwrittenAfterPlanningReadItsFooterIsAnError() throws IOException {
+        table.setSchema("long").addFile("a.parquet", "1", "SELECT 1 AS value").commitVersion(0);
+        assertThat(readRows()).hasSize(1);
+        DuckDb.writeParquet(table.resolveFile("a.parquet"), "SELECT 2 AS value", "");
+
+        assertThatThrownBy(this::readRows).hasMessageContaining("a.parquet was overwritten");
     }
 }

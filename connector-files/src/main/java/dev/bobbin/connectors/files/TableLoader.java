@@ -159,8 +159,8 @@ final class TableLoader {
     }
 
     private TableDeclaration fetchDeclaration(TablePath path) {
-        CompletableFuture<FileEntry> file =
-                SplitListing.loadInBackground(() -> storage.describeFile(getDeclarationLocation(path)));
+        CompletableFuture<FileEntry> file = SplitListing.loadInBackground(
+                () -> LocalFileVersions.describeListedFile(storage, getDeclarationLocation(path)));
         try {
             return readDeclaration(BackgroundIo.awaitCancellably(file));
         } catch (BobbinException _) {

@@ -2,13 +2,18 @@ package dev.bobbin.formats.footer;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.InputFile;
+import dev.bobbin.filesystem.LocalFileVersions;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.formats.orc.OrcFooters;
 import dev.bobbin.formats.parquet.ChunkIndexes;
 import dev.bobbin.formats.parquet.ParquetFooter;
+import dev.bobbin.spi.io.PrefetchQueue;
+import org.jspecify.annotations.Nullable;
 
 /** The Parquet and ORC footers that this process has read, by file version. */
 public final class FooterCache {
@@ -17,11 +22,24 @@ public final class FooterCache {
     private static final int BYTES_PER_FILE = 512;
     private static final int HEAP_DIVISOR = 32;
 
-    private record Key(FileEntry file, long importId) {}
+    /**
+     * The footer of a file as the storage has it now.
+     *
+     * @param entry what to open for the rest of the file
+     * @param version differs once the file is overwritten
+     */
+    public record CurrentFile(FileEntry entry, String version, ParquetFooter footer) {}
 
-    private final Cache<Key, ParquetFooter> footers = Caffeine.newBuilder()
+    /** @param checkedStorage set for the results of {@link #getCurrentFile} */
+    private record Key(
+            FileEntry file, long importId, @Nullable FileStorage checkedStorage) {}
+
+    /** @param checkNanos the {@link System#nanoTime} at or after which the storage had this version */
+    private record Entry(CurrentFile file, long checkNanos) {}
+
+    private final Cache<Key, Entry> footers = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR)
-            .weigher((Key _, ParquetFooter footer) -> estimateSizeBytes(footer))
+            .weigher((Key _, Entry entry) -> estimateSizeBytes(entry.file().footer()))
             .executor(Runnable::run)
             .build();
 
@@ -46,22 +64,58 @@ public final class FooterCache {
 
     /** @param importId for an {@code entry} without a version, tells apart the files that have had its location and size */
     public ParquetFooter getFooter(FileStorage storage, FileEntry entry, long importId) {
-        Key key = new Key(entry, importId);
-        ParquetFooter cached = footers.getIfPresent(key);
+        Key key = new Key(entry, importId, null);
+        Entry cached = footers.getIfPresent(key);
         if (cached != null) {
-            return cached;
+            return cached.file().footer();
         }
         // Reading outside the cache's lock lets the footers of a large table load in parallel.
         ParquetFooter footer = readFooter(storage, entry);
-        footers.put(key, footer);
+        footers.put(key, new Entry(new CurrentFile(entry, entry.version(), footer), 0));
         return footer;
+    }
+
+    /**
+     * Like {@link #getFooter} for an {@code entry} without a version, but notices a file that was overwritten before the current scan
+     * began. A cached footer costs one request for each scan, and another costs none but its read.
+     */
+    public CurrentFile getCurrentFile(FileStorage storage, FileEntry entry, long importId) {
+        Key key = new Key(entry, importId, storage);
+        long scanStartNanos = PrefetchQueue.getCurrentSplit().getScanStartNanos();
+        Entry cached = footers.getIfPresent(key);
+        if (cached != null && cached.checkNanos() - scanStartNanos > 0) {
+            return cached.file();
+        }
+        long checkNanos = System.nanoTime();
+        boolean isLocal = LocalStorage.findPath(entry.location()).isPresent();
+        String version = "";
+        if (isLocal || cached != null) {
+            FileEntry described = LocalFileVersions.describeListedFile(storage, entry.location());
+            version = described.sizeBytes() == entry.sizeBytes() ? Strings.nullToEmpty(described.version()) : "";
+        }
+        CurrentFile current;
+        if (cached != null && !version.isEmpty() && version.equals(cached.file().version())) {
+            current = cached.file();
+        } else {
+            try (InputFile file = new TailBufferedFile(storage.openFile(entry))) {
+                ParquetFooter footer = parseFooter(file);
+                current = new CurrentFile(
+                        file.getEntry(), isLocal ? version : file.getEntry().version(), footer);
+            }
+        }
+        footers.put(key, new Entry(current, checkNanos));
+        return current;
     }
 
     /** Reads a footer without caching it. */
     public static ParquetFooter readFooter(FileStorage storage, FileEntry entry) {
         try (InputFile file = new TailBufferedFile(storage.openFile(entry))) {
-            return OrcFooters.isOrcFile(file) ? OrcFooters.readFooter(file) : ParquetFooter.read(file);
+            return parseFooter(file);
         }
+    }
+
+    private static ParquetFooter parseFooter(InputFile file) {
+        return OrcFooters.isOrcFile(file) ? OrcFooters.readFooter(file) : ParquetFooter.read(file);
     }
 
     public static int estimateSizeBytes(ParquetFooter footer) {

@@ -22,6 +22,7 @@ public final class PrefetchQueue {
     private static final ScopedValue<SplitFetches> CURRENT_SPLIT = ScopedValue.newInstance();
 
     private final long limitBytes;
+    private final long startNanos = System.nanoTime();
     private final Deque<SplitFetches> splits = new ArrayDeque<>();
     private long heldBytes;
     private int runningCount;
@@ -97,6 +98,11 @@ public final class PrefetchQueue {
         private boolean isOpened;
 
         private SplitFetches() {}
+
+        /** Returns the {@link System#nanoTime} at which the split's scan began. */
+        public long getScanStartNanos() {
+            return startNanos;
+        }
 
         public long getLimitBytes() {
             return limitBytes;

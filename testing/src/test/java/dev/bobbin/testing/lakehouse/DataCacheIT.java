@@ -87,6 +87,24 @@ class DataCacheIT {
         }
     }
 
+    @Test
+    void anOverwrittenIcebergDataFileIsReadAgain() throws Exception {
+        try (Connection connection = cluster.connect("lake", "repairs");
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE SCHEMA repairs");
+            statement.execute("CREATE TABLE one AS SELECT 1 AS a");
+            statement.execute("CREATE TABLE two AS SELECT 2 AS a");
+        }
+        repeatUntilCached("SELECT sum(a) FROM lake.repairs.one", 1);
+
+        S3Storage storage = new S3Storage(new S3Storage.Settings("us-east-1", store.getEndpoint(), Duration.ZERO));
+        String pathQuery = "SELECT \"$path\" FROM lake.repairs.";
+        storage.moveFile((String) cluster.query(pathQuery + "two").getFirst().getFirst(), (String)
+                cluster.query(pathQuery + "one").getFirst().getFirst());
+
+        repeatUntilCached("SELECT sum(a) FROM lake.repairs.one", 2);
+    }
+
     private static void repeatUntilCached(String sql, long expected) {
         ProcessCluster.waitUntil("the cache serves " + sql, () -> {
             DATA_READ_COUNT.set(0);

@@ -162,7 +162,8 @@ final class DeltaFileSet {
 
     private static byte[] encodeRowGroup(DeltaParquetFile file, int index) {
         long offset = file.footer().rowGroups().get(index).getOffset();
-        return RecordCodec.encode(new DeltaSplit(file.file(), new RowRange(offset, offset + 1)));
+        return RecordCodec.encode(new DeltaSplit(
+                file.file(), new RowRange(offset, offset + 1), file.footer().contentHash()));
     }
 
     private Stream<ListedSplit> divideFile(LoggedFile logged) {
@@ -170,6 +171,6 @@ final class DeltaFileSet {
                 logged.file().entry().sizeBytes(),
                 SPLIT_BYTES,
                 rowsPerByte,
-                range -> RecordCodec.encode(new DeltaSplit(logged.file(), range)));
+                range -> RecordCodec.encode(new DeltaSplit(logged.file(), range, null)));
     }
 }

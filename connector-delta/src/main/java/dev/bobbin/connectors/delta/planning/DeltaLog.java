@@ -39,10 +39,11 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** One listing of a table's log. Equal listings have equal versions, since a log file is never rewritten. */
+/** One listing of a table's log. Equal listings have equal versions, since the file of a version is never rewritten. */
 public record DeltaLog(FileStorage storage, String location, List<FileEntry> logFiles) {
     public static final String DIRECTORY_NAME = "_delta_log";
-    private static final Pattern LOG_FILE_NAME = Pattern.compile("\\d{20}(\\..+)?\\.(json|parquet|crc)");
+    private static final Pattern LOG_FILE_NAME =
+            Pattern.compile("\\d{20}(\\..+)?\\.(json|parquet|crc)|" + LogVerifier.LAST_CHECKPOINT_NAME);
 
     /** @param files ordered by location, so that a new checkpoint changes no plan; loaded at the first call */
     record Version(DeltaSchema schema, TableDefinition definition, Supplier<List<LoggedFile>> files) {}
@@ -79,7 +80,10 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
     private Snapshot loadSnapshot(KernelEngine engine, @Nullable TableVersion version) {
         Table table = Table.forPath(engine, KernelFileSystem.ROOT);
         Snapshot latest = table.getLatestSnapshot(engine);
-        if (version == null) {
+        if (version == null
+                || (version instanceof TableVersion.AsOf(long epochMillis)
+                        && latest.getTimestamp(engine) <= epochMillis)) {
+            new LogVerifier(this).checkLatestVersion(latest.getVersion());
             return latest;
         }
         return switch (version) {
@@ -93,10 +97,7 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
             case TableVersion.Changes _ ->
                 throw new BobbinException(
                         StandardErrorCode.NOT_SUPPORTED, "table_changes is not supported for Delta Lake tables");
-            case TableVersion.AsOf(long epochMillis) ->
-                latest.getTimestamp(engine) <= epochMillis
-                        ? latest
-                        : table.getSnapshotAsOfTimestamp(engine, epochMillis);
+            case TableVersion.AsOf(long epochMillis) -> table.getSnapshotAsOfTimestamp(engine, epochMillis);
             case TableVersion.Reference _ ->
                 throw new BobbinException(
                         StandardErrorCode.NOT_SUPPORTED,
@@ -140,6 +141,7 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        new LogVerifier(this).checkFiles(snapshot.getVersion(), files);
         files.sort(Comparator.comparing(logged -> logged.file().entry().location()));
         return files;
     }

@@ -62,7 +62,7 @@ public record DeltaParquetFile(DeltaSchema schema, DeltaFile file, ParquetFooter
     }
 
     /** Removes the deleted rows before the request's filters see them. */
-    public BatchSource openScan(FileStorage storage, RowRange range, ScanRequest request) {
+    BatchSource openScan(FileStorage storage, RowRange range, ScanRequest request) {
         if (file.deletionVector() == null) {
             return scanRowGroups(storage, range, request.columns(), _ -> request);
         }

@@ -53,7 +53,7 @@ final class DeleteLoader {
     /** @param keys by the compared fields, the keys of each delete file */
     record DeletedRows(Roaring64NavigableMap positions, Map<List<Types.NestedField>, List<Set<List<Value>>>> keys) {}
 
-    private record KeyFile(FileEntry file, long importId, List<Types.NestedField> fields) {}
+    private record KeyFile(FileEntry file, long importId, String version, List<Types.NestedField> fields) {}
 
     private final FileStorage storage;
     private final FooterCache footers;
@@ -86,7 +86,7 @@ final class DeleteLoader {
             if (delete instanceof IcebergSplit.EqualityDeletes(FileEntry file, long importId, List<Integer> fieldIds)) {
                 List<Types.NestedField> fields =
                         fieldIds.stream().map(snapshot::getEqualityField).toList();
-                Set<List<Value>> keys = loadKeys(new KeyFile(file, importId, fields));
+                Set<List<Value>> keys = loadKeys(footers.getCurrentFile(storage, file, importId), importId, fields);
                 keyValueCount += (long) keys.size() * fields.size();
                 checkKeyValueCount(keyValueCount, dataFile);
                 rows.keys().computeIfAbsent(fields, _ -> new ArrayList<>()).add(keys);
@@ -129,7 +129,7 @@ final class DeleteLoader {
                 SimpleType.BOOLEAN);
         BytesVector ownPath = (BytesVector) Vector.of(VarcharType.VARCHAR, List.of(path));
         readBatches(
-                deletes.file(),
+                footers.getCurrentFile(storage, deletes.file(), deletes.importId()),
                 deletes.importId(),
                 List.of(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS),
                 isOwnPath,
@@ -182,10 +182,11 @@ final class DeleteLoader {
         }
     }
 
-    private Set<List<Value>> loadKeys(KeyFile deletes) {
+    private Set<List<Value>> loadKeys(FooterCache.CurrentFile file, long importId, List<Types.NestedField> fields) {
+        KeyFile deletes = new KeyFile(file.entry(), importId, file.version(), fields);
         return deletedKeys.get(deletes, _ -> {
             Set<List<Value>> keys = new HashSet<>();
-            readBatches(deletes.file(), deletes.importId(), deletes.fields(), Expression.TRUE, batch -> {
+            readBatches(file, importId, fields, Expression.TRUE, batch -> {
                 for (int row = 0; row < batch.rowCount(); row++) {
                     keys.add(IcebergTypes.getRow(batch, row));
                     checkKeyValueCount((long) keys.size() * deletes.fields().size(), deletes.file());
@@ -196,12 +197,13 @@ final class DeleteLoader {
     }
 
     private void readBatches(
-            FileEntry file,
+            FooterCache.CurrentFile current,
             long importId,
             List<Types.NestedField> fields,
             Expression pruningPredicate,
             Consumer<Batch> consumer) {
-        ParquetFooter footer = footers.getFooter(storage, file, importId);
+        FileEntry file = current.entry();
+        ParquetFooter footer = current.footer();
         List<ColumnBinding> bindings = fields.stream()
                 .map(new FieldBinder(footer.schema(), null, _ -> Optional.empty(), null)::bind)
                 .toList();

@@ -4,7 +4,6 @@ import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
-import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetFooter;
@@ -34,15 +33,14 @@ final class IcebergScan implements BatchSource {
     private BatchSource current = new EmptySource();
 
     IcebergScan(
-            FileStorage storage,
+            Supplier<InputFile> fileOpener,
             List<ParquetFooter.RowGroup> splitRowGroups,
             Function<Types.NestedField, ColumnBinding> binder,
             DeleteLoader.DeletedRows deletedRows,
             SnapshotDescriptor snapshot,
-            IcebergSplit split,
             ScanRequest request) {
         this.request = request;
-        fileOpener = () -> storage.openFile(split.file(), split.importId());
+        this.fileOpener = fileOpener;
         rowGroups = splitRowGroups.iterator();
         request.columns().forEach(column -> bindings.add(binder.apply(snapshot.getField(column))));
         liveRows = new LiveRowSelector(deletedRows.positions());

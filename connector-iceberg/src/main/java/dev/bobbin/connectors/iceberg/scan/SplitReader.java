@@ -65,7 +65,8 @@ public final class SplitReader {
     }
 
     public BatchSource openSplit(SnapshotDescriptor snapshot, IcebergSplit split, ScanRequest request) {
-        ParquetFooter footer = footers.getFooter(storage, split.file(), split.importId());
+        FooterCache.CurrentFile file = footers.getCurrentFile(storage, split.file(), split.importId());
+        ParquetFooter footer = file.footer();
         List<IcebergSplit.Delete> deletes = split.deletes() != null
                 ? split.deletes()
                 : deleteIndexes
@@ -88,7 +89,12 @@ public final class SplitReader {
             excluded.positions().or(unselected);
         }
         return new IcebergScan(
-                storage, rowGroups, createBinder(snapshot, footer, split), excluded, snapshot, split, request);
+                () -> storage.openFile(file.entry(), split.importId()),
+                rowGroups,
+                createBinder(snapshot, footer, split),
+                excluded,
+                snapshot,
+                request);
     }
 
     /** Returns the rows of {@code dataFile} that any of {@code deleteFiles}, position deletes or deletion vectors, deletes. */

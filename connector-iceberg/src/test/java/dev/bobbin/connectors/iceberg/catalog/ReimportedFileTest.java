@@ -52,6 +52,28 @@ class ReimportedFileTest extends SharedTableFixture {
         assertThat(readIds(getTable())).containsExactly(1L, 3L);
     }
 
+    @Test
+    void readsADataFileAndADeleteFileThatWereOverwrittenInPlace() throws IOException {
+        DataFile data = append(ROWS.formatted(1, 4), FIELD_IDS, "");
+        Path keys = writeFile("SELECT 1 AS id", "{id: 1}");
+        table.newRowDelta()
+                .addDeletes(describeDeletes(keys)
+                        .ofEqualityDeletes(1)
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+        assertThat(readIds(getTable())).containsExactly(2L, 3L);
+
+        replaceFile(Path.of(data.location().substring("file:".length())), writeFile(ROWS.formatted(7, 10), FIELD_IDS));
+        replaceFile(keys, writeFile("SELECT 9 AS id", "{id: 1}"));
+
+        Table loaded = getTable();
+        Expression filter = TestPredicates.compare(Operators.EQUAL, 0, SimpleType.INTEGER, Value.of(8));
+        assertThat(Scans.readRows(
+                        catalog, loaded, new ScanRequest(loaded.getColumns(), List.of(0), List.of(), filter, _ -> {})))
+                .containsExactly(List.of(Value.of(7)), List.of(Value.of(8)));
+    }
+
     private static void replaceFile(Path file, Path replacement) throws IOException {
         assertThat(replacement).hasSize(Files.size(file));
         Files.move(replacement, file, REPLACE_EXISTING);
