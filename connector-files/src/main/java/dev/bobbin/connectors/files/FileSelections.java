@@ -15,7 +15,7 @@ import java.util.List;
 final class FileSelections {
     static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-    /** Bounds the heap of the samples, which are not weighed. */
+    /** Bounds the heap that an entry takes beside its files, which is not weighed. */
     private static final int MAX_CACHED_TABLE_COUNT = 100;
 
     private record Selection(ParquetSchema schema, List<FileEntry> files) {}

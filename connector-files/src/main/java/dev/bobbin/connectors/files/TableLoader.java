@@ -49,7 +49,7 @@ final class TableLoader {
     private static final int MAX_CACHED_KILOBYTES =
             Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 4 / 1024);
 
-    /** Bounds the heap of the samples, which are not weighed. */
+    /** Bounds the heap that an entry takes beside its files, which is not weighed. */
     private static final int MAX_CACHED_TABLE_COUNT = 250;
 
     /**

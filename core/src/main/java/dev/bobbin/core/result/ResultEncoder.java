@@ -29,8 +29,10 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Consumer;
+import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKBReader;
+import org.locationtech.jts.io.WKTWriter;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
@@ -153,7 +155,8 @@ public final class ResultEncoder {
 
     private static String formatGeometry(byte[] value) {
         try {
-            return new WKBReader().read(value).toText();
+            Geometry geometry = new WKBReader().read(value);
+            return BoundedText.collectText(writer -> new WKTWriter().write(geometry, writer));
         } catch (ParseException e) {
             throw new IllegalArgumentException("A Geometry of " + value.length + " bytes is not WKB", e);
         }

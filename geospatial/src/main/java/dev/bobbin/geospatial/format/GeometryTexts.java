@@ -2,9 +2,11 @@ package dev.bobbin.geospatial.format;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
+import dev.bobbin.core.result.BoundedText;
 import dev.bobbin.geospatial.value.Geometries;
 import dev.bobbin.geospatial.value.GeometryErrors;
 import dev.bobbin.geospatial.value.GeometryValue;
@@ -29,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Converts geometries to and from WKT, EWKT, GeoJSON and KML. The parsers of JTS recurse, so the nesting is checked first. */
 public final class GeometryTexts {
     private static final int MAX_DEPTH = 200;
+    private static final int MAX_VERTEX_COUNT = 1 << 20;
     private static final Pattern SRID_PREFIX =
             Pattern.compile("\\s*SRID\\s*=\\s*([^;\\s]*)\\s*;", Pattern.CASE_INSENSITIVE);
     private static final Pattern TEXT_AFTER_EMPTY =
@@ -37,7 +40,15 @@ public final class GeometryTexts {
 
     private GeometryTexts() {}
 
+    /** A parsed vertex takes many times the size of its text, so the limit on a geometry's size comes too late. */
+    private static void checkVertexCount(String text, int commasPerVertex) {
+        if (CharMatcher.is(',').countIn(text) / commasPerVertex > MAX_VERTEX_COUNT) {
+            throw GeometryErrors.create("The geometry exceeds the limit of %d vertices", MAX_VERTEX_COUNT);
+        }
+    }
+
     public static Geometry parseWkt(String text) {
+        checkVertexCount(text, 1);
         int depth = 0;
         for (int i = 0; i < text.length(); i++) {
             char character = text.charAt(i);
@@ -74,12 +85,9 @@ public final class GeometryTexts {
     }
 
     public static String formatWkt(GeometryValue value) {
-        return value.hasZ()
-                ? new WKTWriter(3)
-                        .write(value.getGeometry())
-                        .replace(" Z(", " Z (")
-                        .replace(" ZEMPTY", " Z EMPTY")
-                : value.getGeometry().toText();
+        String text = BoundedText.collectText(
+                writer -> new WKTWriter(value.hasZ() ? 3 : 2).write(value.getGeometry(), writer));
+        return text.replace(" Z(", " Z (").replace(" ZEMPTY", " Z EMPTY");
     }
 
     public static String formatEwkt(GeometryValue value) {
@@ -87,6 +95,7 @@ public final class GeometryTexts {
     }
 
     public static Geometry parseGeoJson(String text) {
+        checkVertexCount(text, 2);
         String type;
         try {
             // Jackson limits the nesting.
@@ -138,6 +147,7 @@ public final class GeometryTexts {
     }
 
     public static Geometry parseKml(String text) {
+        checkVertexCount(text, 2);
         // Without a document type there are no entities, which could name files or URLs.
         if (text.contains("<!DOCTYPE")
                 || Iterables.size(Splitter.on("MultiGeometry").split(text)) > 2 * MAX_DEPTH + 1) {

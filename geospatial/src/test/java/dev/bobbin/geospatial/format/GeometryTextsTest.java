@@ -3,6 +3,8 @@ package dev.bobbin.geospatial.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.geospatial.value.GeometryValue;
+import dev.bobbin.geospatial.value.WkbEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +31,20 @@ class GeometryTextsTest {
             })
     void refusesAnIncompletePosition(String text) {
         assertThatThrownBy(() -> GeometryTexts.parseGeoJson(text)).hasMessageContaining("fewer than two numbers");
+    }
+
+    @Test
+    void refusesTooManyVerticesBeforeItParsesThem() {
+        assertThatThrownBy(() -> GeometryTexts.parseWkt("MULTIPOINT (" + "0 0,".repeat(1_100_000) + "0 0)"))
+                .hasMessageContaining("limit of 1048576 vertices");
+    }
+
+    @Test
+    void stopsWritingAHugeText() {
+        byte[] line = WkbEncoder.encodeValue(
+                GeometryTexts.parseWkt("LINESTRING (" + "1e308 1e308,".repeat(120_000) + "0 0)"), 0);
+        assertThatThrownBy(() -> GeometryTexts.formatWkt(new GeometryValue(line, 0, line.length, false)))
+                .hasMessageContaining("text of the geometry exceeds");
     }
 
     @Test

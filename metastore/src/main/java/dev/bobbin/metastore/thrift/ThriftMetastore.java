@@ -24,7 +24,11 @@ import java.util.stream.Stream;
 
 /** A Hive Metastore of version 2.3 or later. */
 public final class ThriftMetastore implements HiveMetastore {
-    private static final int PARTITION_BATCH_SIZE = 500;
+    private static final int MAX_PARTITION_BATCH_SIZE = 500;
+
+    /** A reply repeats the columns in each partition, and each takes hundreds of bytes until the reply is converted. */
+    private static final int MAX_BATCH_COLUMN_COUNT = 25_000;
+
     private static final int TABLE_BATCH_SIZE = 100;
     private static final int MAX_CONCURRENT_REQUESTS = 4;
     private static final int MAX_NAME_REQUEST_COUNT = 32;
@@ -112,21 +116,20 @@ public final class ThriftMetastore implements HiveMetastore {
             MetastoreTable table, List<KeyConstraint> constraints, Predicate<List<String>> filter, int maxCount) {
         String action = "load the partitions of " + table.getQualifiedName();
         List<String> names = listPartitionNames(table, constraints, filter, maxCount);
-        return ParallelLoader.loadCancellably(
-                        Lists.partition(names, PARTITION_BATCH_SIZE), MAX_CONCURRENT_REQUESTS, batch -> {
-                            List<ThriftStruct> partitions = callMethod(
-                                            action, "get_partitions_by_names", table.database(), table.name(), batch)
-                                    .getList(0, ThriftStruct.class);
-                            if (partitions.size() != batch.size()) {
-                                throw new BobbinException(
-                                        ConnectorErrorCode.FILE_CHANGED,
-                                        "A partition of %s was dropped or renamed while the query listed it"
-                                                .formatted(table.getQualifiedName()));
-                            }
-                            return partitions.stream()
-                                    .map(ThriftModel::toPartition)
-                                    .toList();
-                        })
+        int batchSize = Math.clamp(
+                MAX_BATCH_COLUMN_COUNT / Math.max(1, table.storage().columns().size()), 1, MAX_PARTITION_BATCH_SIZE);
+        return ParallelLoader.loadCancellably(Lists.partition(names, batchSize), MAX_CONCURRENT_REQUESTS, batch -> {
+                    List<ThriftStruct> partitions = callMethod(
+                                    action, "get_partitions_by_names", table.database(), table.name(), batch)
+                            .getList(0, ThriftStruct.class);
+                    if (partitions.size() != batch.size()) {
+                        throw new BobbinException(
+                                ConnectorErrorCode.FILE_CHANGED,
+                                "A partition of %s was dropped or renamed while the query listed it"
+                                        .formatted(table.getQualifiedName()));
+                    }
+                    return partitions.stream().map(ThriftModel::toPartition).toList();
+                })
                 .stream()
                 .flatMap(List::stream)
                 .sorted(Comparator.comparing(MetastorePartition::values, MetastorePartition.VALUE_ORDER))

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.filesystem.OutageRetry;
 import dev.bobbin.metastore.MetastoreCalls;
+import dev.bobbin.metastore.MetastoreColumn;
+import dev.bobbin.metastore.MetastoreStorage;
+import dev.bobbin.metastore.MetastoreTable;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -16,11 +19,14 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +91,34 @@ class ThriftMetastoreTest {
         assertThat(metastore.findTable("s", "absent")).isEmpty();
         assertThatThrownBy(() -> metastore.findTable("s", "t"))
                 .hasMessage("Catalog test failed to load s.t: no access");
+    }
+
+    @Test
+    void requestsFewPartitionsOfAWideTableAtOnce() throws IOException {
+        List<Integer> batchSizes = new CopyOnWriteArrayList<>();
+        ThriftMetastore metastore = createClient(Duration.ofMinutes(1), startServer((request, socket) -> {
+            boolean listsNames = request.method().equals("get_partition_names");
+            if (!listsNames) {
+                batchSizes.add(request.body().getList(3, String.class).size());
+            }
+            socket.getOutputStream()
+                    .write(encodeReply(
+                            request,
+                            listsNames ? 0 : 1,
+                            listsNames
+                                    ? IntStream.range(0, 100)
+                                            .mapToObj(day -> "day=" + day)
+                                            .toList()
+                                    : ThriftStruct.of("refused")));
+        }));
+        MetastoreColumn column = new MetastoreColumn("day", "int", null);
+        MetastoreStorage storage =
+                new MetastoreStorage(Collections.nCopies(2500, column), "", "", "", Map.of(), List.of(), 0);
+        MetastoreTable table =
+                new MetastoreTable("s", "t", "EXTERNAL_TABLE", null, storage, List.of(column), Map.of(), "");
+        assertThatThrownBy(() -> metastore.listPartitions(table, List.of(), _ -> true, 100))
+                .hasMessageContaining("refused");
+        assertThat(batchSizes).containsOnly(10);
     }
 
     @Test

@@ -14,7 +14,7 @@ public final class DeltaCache {
     private static final int MAX_KILOBYTES =
             Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 8 / 1024);
 
-    /** Bounds the heap of the samples, which are not weighed. */
+    /** Bounds the heap that an entry takes beside its files, which is not weighed. */
     private static final int MAX_ENTRY_COUNT = 250;
 
     private record Entry(Object value, long sizeBytes) {}

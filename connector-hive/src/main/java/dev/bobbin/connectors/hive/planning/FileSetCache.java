@@ -15,7 +15,7 @@ public final class FileSetCache {
     private static final int MAX_KILOBYTES =
             Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 8 / 1024);
 
-    /** Bounds the heap of the samples, which are not weighed. */
+    /** Bounds the heap that an entry takes beside its files, which is not weighed. */
     private static final int MAX_ENTRY_COUNT = 125;
 
     private record Key(FileStorage storage, HiveSchema schema, List<ListedPartition> partitions) {}
