@@ -30,6 +30,7 @@ import picocli.CommandLine.ParentCommand;
 @SuppressWarnings("NullAway.Init") // Picocli injects the fields.
 final class RollingRestartCommand implements Callable<Integer> {
     private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
 
     @ParentCommand
     AdminCommand parent;
@@ -52,6 +53,7 @@ final class RollingRestartCommand implements Callable<Integer> {
 
     private ClusterAdmin cluster;
     private List<NodeStatus> nodes;
+    private int restartCount;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -60,8 +62,10 @@ final class RollingRestartCommand implements Callable<Integer> {
                     "Invalid value %d for --worker-batch: expected at least 1".formatted(workerBatchSize));
         }
         cluster = new ClusterAdmin(new AdminClient(parent.server), clusterId);
-        nodes = selectNodes();
-        awaitHealthy();
+        nodes = new ArrayList<>(cluster.fetchStatus().nodes());
+        checkCoordinators(nodes);
+        skipLostNodes(List.of());
+        awaitHealthy(List.of());
         for (List<NodeStatus> batch : createBatches(getNodes(Role.WORKER), workerBatchSize)) {
             restartNodes(batch);
         }
@@ -71,7 +75,7 @@ final class RollingRestartCommand implements Callable<Integer> {
                 restartNodes(List.of(node));
             }
         }
-        parent.print("%d nodes of cluster %s have restarted\n".formatted(nodes.size(), clusterId));
+        parent.print("%d nodes of cluster %s have restarted\n".formatted(restartCount, clusterId));
         return ExitCode.OK;
     }
 
@@ -86,19 +90,36 @@ final class RollingRestartCommand implements Callable<Integer> {
                 .toList();
     }
 
-    /** Leaves out the workers and spool nodes that are lost or that an operator drains. */
-    private List<NodeStatus> selectNodes() {
-        List<NodeStatus> selected = new ArrayList<>();
-        for (NodeStatus node : cluster.fetchStatus().nodes()) {
-            if (node.role().equals(Role.COORDINATOR.toString())
-                    || !Set.of(NodeState.DEAD, NodeState.DRAINING, NodeState.DRAINED)
-                            .contains(node.state())) {
-                selected.add(node);
-            } else {
-                parent.print("Skipping %s, which is %s\n".formatted(node.nodeId(), node.state()));
+    /** The restart of a second coordinator could take the majority. */
+    static void checkCoordinators(List<NodeStatus> nodes) {
+        for (NodeStatus node : nodes) {
+            if (node.role().equals(Role.COORDINATOR.toString()) && node.state() == NodeState.DEAD) {
+                throw new CommandException("Coordinator %s is DEAD. Start or replace it before a rolling restart"
+                        .formatted(node.nodeId()));
             }
         }
-        return selected;
+    }
+
+    /** Returns the workers and spool nodes of {@code nodes} that are now lost or drained, other than those being restarted. */
+    static List<NodeStatus> listSkippedNodes(
+            List<NodeStatus> nodes, List<NodeStatus> current, List<NodeStatus> restarting) {
+        Set<String> serving = current.stream()
+                .filter(node -> !Set.of(NodeState.DEAD, NodeState.DRAINING, NodeState.DRAINED)
+                        .contains(node.state()))
+                .map(NodeStatus::nodeId)
+                .collect(Collectors.toSet());
+        return nodes.stream()
+                .filter(node -> !node.role().equals(Role.COORDINATOR.toString())
+                        && !serving.contains(node.nodeId())
+                        && !restarting.contains(node))
+                .toList();
+    }
+
+    private void skipLostNodes(List<NodeStatus> restarting) {
+        for (NodeStatus node : listSkippedNodes(nodes, cluster.fetchStatus().nodes(), restarting)) {
+            parent.print("Skipping %s, which is dead or drained\n".formatted(node.nodeId()));
+            nodes.remove(node);
+        }
     }
 
     /** The leader is last, so that it hands over only once. */
@@ -110,7 +131,8 @@ final class RollingRestartCommand implements Callable<Integer> {
     }
 
     /** A node drains itself at SIGTERM. An operator's drain would wait for the longest task, and change the width of new plans. */
-    private void restartNodes(List<NodeStatus> batch) throws IOException, InterruptedException {
+    private void restartNodes(List<NodeStatus> selected) throws IOException, InterruptedException {
+        List<NodeStatus> batch = selected.stream().filter(nodes::contains).toList();
         List<Process> processes = new ArrayList<>();
         for (NodeStatus node : batch) {
             processes.add(startShellCommand(node));
@@ -125,7 +147,8 @@ final class RollingRestartCommand implements Callable<Integer> {
         if (!failures.isEmpty()) {
             throw new CommandException("COMMAND exited with " + String.join(", ", failures));
         }
-        awaitHealthy();
+        restartCount += batch.size();
+        awaitHealthy(batch);
     }
 
     private Process startShellCommand(NodeStatus node) throws IOException {
@@ -142,9 +165,16 @@ final class RollingRestartCommand implements Callable<Integer> {
         return builder.start();
     }
 
-    private void awaitHealthy() throws InterruptedException {
+    private void awaitHealthy(List<NodeStatus> restarting) throws InterruptedException {
         Deadline deadline = Deadline.after(HEALTH_TIMEOUT);
+        Deadline reportDeadline = Deadline.after(REPORT_INTERVAL);
         for (Optional<String> problem = findProblem(); problem.isPresent(); problem = findProblem()) {
+            if (reportDeadline.hasPassed()) {
+                parent.print("Waiting: " + problem.get() + "\n");
+                // Not earlier, since a new leader lists nodes as dead until they have reconnected.
+                skipLostNodes(restarting);
+                reportDeadline = Deadline.after(REPORT_INTERVAL);
+            }
             if (deadline.hasPassed()) {
                 throw new CommandException("Cluster %s is not healthy after %d minutes: %s"
                         .formatted(clusterId, HEALTH_TIMEOUT.toMinutes(), problem.get()));
