@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,8 +35,18 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
             WHERE nspname = ? AND relkind IN ('r', 'p', 'v', 'm', 'f') AND has_any_column_privilege(c.oid, 'SELECT')""";
     private static final String RELATION = """
             SELECT relkind IN ('r', 'p', 'v') AND has_table_privilege(oid, 'SELECT'),
-                current_setting('server_encoding') = 'UTF8', obj_description(oid, 'pg_class')
-            FROM pg_catalog.pg_class WHERE oid = ?::regclass""";
+                current_setting('server_encoding') = 'UTF8', obj_description(oid, 'pg_class'),
+                EXISTS (
+                    WITH RECURSIVE sources(id) AS (
+                        SELECT c.oid
+                        UNION SELECT source FROM sources, LATERAL (
+                            SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = id
+                            UNION ALL SELECT refobjid FROM pg_catalog.pg_rewrite r
+                            JOIN pg_catalog.pg_class v ON v.oid = ev_class AND v.relkind = 'v'
+                            JOIN pg_catalog.pg_depend ON classid = 'pg_catalog.pg_rewrite'::regclass AND objid = r.oid
+                            WHERE ev_class = id AND refclassid = 'pg_catalog.pg_class'::regclass) s(source))
+                    SELECT FROM sources JOIN pg_catalog.pg_foreign_table ON ftrelid = id)
+            FROM pg_catalog.pg_class c WHERE oid = ?::regclass""";
 
     /** A domain has its base type. */
     private static final String COLUMNS = """
@@ -53,6 +64,9 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
             SELECT attname, CASE WHEN n_distinct < 0 THEN -n_distinct * reltuples ELSE n_distinct END, null_frac, avg_width
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
             JOIN pg_catalog.pg_stats ON schemaname = nspname AND tablename = relname WHERE c.oid = ?::regclass ORDER BY inherited""";
+
+    private static final String LOCK_TIMEOUT_STATE = "55P03";
+    private static final long LOCKED_TABLE_ROW_COUNT = 1_000_000;
 
     record Description(PostgresRelation relation, TableDefinition definition) {}
 
@@ -100,6 +114,7 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                                         sqlName,
                                         row.getBoolean(1),
                                         row.getBoolean(2),
+                                        row.getBoolean(4),
                                         attributes.stream()
                                                 .map(Attribute::column)
                                                 .toList()),
@@ -126,10 +141,15 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
         return Optional.of(new Attribute(
                 new PostgresColumn(
                         column,
-                        quoteName(name) + (type.isPresent() ? "" : "::text"),
+                        type.isPresent() ? quoteName(name) : formatAsText(quoteName(name)),
                         row.getBoolean("is_deterministic")),
                 new ColumnDefinition(
                         column.name(), column.type(), !row.getBoolean("attnotnull"), row.getString("comment"))));
+    }
+
+    /** Gives the text that PostgreSQL's clients get. A cast can differ, as that of {@code inet} adds a prefix length. */
+    private static String formatAsText(String column) {
+        return "(CASE WHEN num_nulls(%1$s) = 0 THEN format('%%s', %1$s) END)".formatted(column);
     }
 
     /** Returns the results of the last ANALYZE, by lower-case column name. */
@@ -145,10 +165,20 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (_, inherited) -> inherited));
     }
 
+    /** Does not wait for a locked table, since the requests of all queries share a few connections. */
     long estimateRowCount(String query) throws SQLException {
-        String plan = queryRows("EXPLAIN (FORMAT JSON) " + query, row -> row.getString(1))
-                .getFirst();
-        return (long) JsonMapper.shared().readTree(plan).at("/0/Plan/Plan Rows").asDouble();
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET LOCAL lock_timeout = '200ms'");
+            String plan = queryRows("EXPLAIN (FORMAT JSON) " + query, row -> row.getString(1))
+                    .getFirst();
+            return (long)
+                    JsonMapper.shared().readTree(plan).at("/0/Plan/Plan Rows").asDouble();
+        } catch (SQLException e) {
+            if (!LOCK_TIMEOUT_STATE.equals(e.getSQLState())) {
+                throw e;
+            }
+            return LOCKED_TABLE_ROW_COUNT;
+        }
     }
 
     /** Returns the stored name that equals {@code name}, or else the only one that does in lower case. */

@@ -118,10 +118,16 @@ record PostgresQuery(PostgresRelation relation, String source, List<PostgresColu
 
     /** It names the columns, since {@code *} needs the privilege for all of them. */
     private PostgresQuery addClause(String clause) {
-        String names = columns.stream()
-                .map(column -> column.sql().replaceFirst("::text$", ""))
+        List<PostgresColumn> aliases = IntStream.range(0, columns.size())
+                .mapToObj(index -> new PostgresColumn(
+                        columns.get(index).column(),
+                        "c" + index,
+                        columns.get(index).hasBytewiseEquality()))
+                .toList();
+        String selected = Streams.zip(
+                        columns.stream(), aliases.stream(), (column, alias) -> column.sql() + " AS " + alias.sql())
                 .collect(Collectors.joining(", "));
-        return new PostgresQuery(relation, "(SELECT %s FROM %s %s) t".formatted(names, source, clause), columns);
+        return new PostgresQuery(relation, "(SELECT %s FROM %s %s) t".formatted(selected, source, clause), aliases);
     }
 
     private PostgresColumn getColumn(Column column) {

@@ -8,5 +8,7 @@ import java.util.List;
  * @param sqlName qualified and quoted
  * @param isLockable whether the role may name it in {@code LOCK TABLE}
  * @param isUtf8 whether the database's encoding is UTF-8
+ * @param readsForeignTable whether another server, whose collations and types may differ from the declared ones, may evaluate its conditions
  */
-record PostgresRelation(String sqlName, boolean isLockable, boolean isUtf8, List<PostgresColumn> columns) {}
+record PostgresRelation(
+        String sqlName, boolean isLockable, boolean isUtf8, boolean readsForeignTable, List<PostgresColumn> columns) {}

@@ -88,7 +88,7 @@ final class PostgresTable implements Table {
     public Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
         Expression applied = Expressions.combineConjuncts(
                 List.copyOf(query.translateConjuncts(filter).keySet()));
-        return applied.equals(Expression.TRUE)
+        return applied.equals(Expression.TRUE) || query.relation().readsForeignTable()
                 ? Optional.empty()
                 : Optional.of(
                         new FilterResult<>(withPushdown(new Pushdown.Selection(filter.columns(), applied)), applied));
@@ -96,7 +96,9 @@ final class PostgresTable implements Table {
 
     @Override
     public Optional<Table> applyGrouping(Pushdown.Grouping grouping) {
-        return query.tryAddGrouping(grouping).map(_ -> withPushdown(grouping));
+        return query.tryAddGrouping(grouping)
+                .filter(_ -> !query.relation().readsForeignTable())
+                .map(_ -> withPushdown(grouping));
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -128,6 +129,36 @@ class ResultRetentionTest {
         assertThat(findPageErrorName(cluster, first).isEmpty()).isEqualTo(whole);
         assertThat(cluster.getLeaderRequests().locatePage(first.queryId, pageCount - 1))
                 .isCompleted();
+    }
+
+    @Test
+    @ExpectedFailure("failover-fails-query-on-read-results")
+    void aFailoverDoesNotDecideWhetherTheNextResultFitsTheQuota() {
+        options.properties.put("query.max-result-fraction", "0.2");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient first = createResult(cluster, "user", 50, true);
+        var _ = cluster.getLeaderRequests()
+                .acknowledgePages(first.queryId, 0, 0, first.status.result().pageCount());
+        cluster.events.runFor(2000);
+        cluster.log.getLeader().crash(true);
+
+        assertThat(createResult(cluster, "user", 50, true).failure).isNull();
+    }
+
+    @Test
+    @ExpectedFailure("failover-forgets-read-segments")
+    void aResultIsReceivedIfItsPagesAreAcknowledgedToTwoLeaders() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = createResult(cluster, "user", 50, true);
+        var _ = cluster.getLeaderRequests().acknowledgePages(client.queryId, 0, 0, 1);
+        cluster.events.runFor(2000);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(10_000);
+        var isReceived = cluster.getLeaderRequests()
+                .acknowledgePages(client.queryId, 0, 1, client.status.result().pageCount());
+        cluster.events.runFor(2000);
+
+        assertThat(isReceived).isCompletedWithValue(true);
     }
 
     @Test

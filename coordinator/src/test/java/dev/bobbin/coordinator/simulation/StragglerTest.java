@@ -20,6 +20,25 @@ class StragglerTest {
     private final ClusterOptions options = new ClusterOptions();
 
     @Test
+    void failedDuplicatesLeaveARetryForALostWorker() {
+        options.workerCount = 2;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.of(StageSpec.of(0, 2, List.of(), 200)));
+        SimulatedWorker slow = cluster.workers.getFirst();
+        SimulatedWorker broken = cluster.workers.getLast();
+        slow.slowdown = 1000;
+        cluster.events.runUntil("both attempts", 1000, () -> cluster.startedAttempts.size() == 2);
+        cluster.events.runFor(300);
+        broken.broken = true;
+        cluster.events.runFor(30_000);
+        broken.broken = false;
+        slow.crash(true);
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
     void stragglerGetsASpeculativeAttemptAndSkewedTaskDoesNot() {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         SimulatedClient skewed = cluster.submit(

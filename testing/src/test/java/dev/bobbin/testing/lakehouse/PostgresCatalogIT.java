@@ -32,6 +32,7 @@ import dev.bobbin.testkit.ConnectorContract;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -401,6 +402,42 @@ class PostgresCatalogIT {
                 loadCatalogs(Map.of("connection-url", postgres.getUrl() + "?maxResultBuffer=2M")))) {
             assertThatCode(() -> executeQuery(runner, "SELECT sum(length(body)) FROM growing"))
                     .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void readsAnUnsupportedTypeAsItsClientsDo() {
+        executeInPostgres(
+                "CREATE TABLE hosts AS SELECT address::inet FROM (VALUES ('10.0.0.1'), ('10.0.0.0/8'), (NULL)) v(address)");
+        assertThat(executeQuery("SELECT address FROM hosts WHERE address = '10.0.0.1' OR address IS NULL ORDER BY 1"))
+                .isEqualTo(executeQuery("VALUES '10.0.0.1', NULL"));
+    }
+
+    @Test
+    void comparesTheTextOfAForeignTableByItsBytes() {
+        executeInPostgres("""
+                CREATE EXTENSION postgres_fdw;
+                CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d', dbname 'postgres');
+                CREATE USER MAPPING FOR bobbin SERVER remote OPTIONS (user 'bobbin');
+                CREATE TABLE names (name text COLLATE folded); INSERT INTO names VALUES ('ann'), ('ANN');
+                CREATE TABLE all_names (name text); CREATE VIEW name_view AS TABLE all_names;
+                CREATE FOREIGN TABLE remote_names () INHERITS (all_names) SERVER remote OPTIONS (table_name 'names')""".formatted(URI.create(postgres.getUrl().substring("jdbc:".length()))
+                .getPort()));
+        for (String table : List.of("remote_names", "name_view")) {
+            assertThat(executeQuery("SELECT name FROM %s WHERE name = 'ann'".formatted(table)))
+                    .isEqualTo(executeQuery("VALUES 'ann'"));
+            assertThat(executeQuery("SELECT name, count(*) FROM %s GROUP BY 1".formatted(table)))
+                    .hasSize(2);
+        }
+    }
+
+    @Test
+    void planningDoesNotWaitForALockedTable() throws SQLException {
+        executeInPostgres("CREATE TABLE altered (n int)");
+        try (Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; LOCK TABLE altered");
+            assertThat(executeQuery("EXPLAIN TABLE altered").toString()).contains("altered");
         }
     }
 
