@@ -220,4 +220,22 @@ class DeltaCatalogTest {
 
         assertThatThrownBy(this::readRows).hasMessageContaining("a.parquet was overwritten");
     }
+
+    @Test
+    void readsThePartitionValueThatDeltalakeWritesForInfinity() throws IOException {
+        table.setPartitionType("double")
+                .setSchema("long")
+                .addFile("a.parquet", "-inf", "SELECT 1 AS value")
+                .commitVersion(0);
+        assertThat(readRows()).containsExactly(List.of(Value.of(1), Value.of(Double.NEGATIVE_INFINITY)));
+    }
+
+    @Test
+    void findsAPartitionValueWhoseKeyHasAnotherLetterCase() throws IOException {
+        Path commit = table.setSchema("long")
+                .addFile("a.parquet", "7", "SELECT 1 AS value")
+                .commitVersion(0);
+        Files.writeString(commit, Files.readString(commit).replace("{\"day\":", "{\"DAY\":"));
+        assertThat(readRows()).containsExactly(List.of(Value.of(1), Value.of(7)));
+    }
 }

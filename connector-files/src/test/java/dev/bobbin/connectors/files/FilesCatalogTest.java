@@ -305,6 +305,13 @@ class FilesCatalogTest {
         assertThat(inner.listTables("..")).isEmpty();
     }
 
+    @Test
+    void aPartitionValueMustFitItsDeclaredLength() throws IOException {
+        Path file = writeFile("country=GBR/a.parquet", "SELECT 1 AS id");
+        Files.writeString(root.resolve("s/t/_schema.json"), "{\"columns\": {\"country\": \"varchar(2)\"}}");
+        assertFails(() -> Scans.readRows(catalog, getTable()), ConnectorErrorCode.FILE_SCHEMA_MISMATCH, file);
+    }
+
     private static void assertFails(ThrowingCallable action, ConnectorErrorCode code, Path file) {
         assertThatThrownBy(action)
                 .hasMessageContaining(file.toString())

@@ -14,6 +14,7 @@ import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
+import dev.bobbin.core.type.TypeNames;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileEntry;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HiveCatalogTest {
     @TempDir
@@ -373,5 +375,26 @@ class HiveCatalogTest {
         Files.writeString(createTable(JSON, "_col3 int; b int; c struct<x:int,y:int>; d int"), """
                 {"_col1": 2, "_col2": {"_col1": 4}, "_col3": 1, "_col99999999999": 5}""");
         assertThat(readRows("b", "c", "d")).isEqualTo("[[2, RowValue[fields=[NULL, 4]], NULL]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "row(integer, interval day to second)",
+                "row(\"interval\" date, \"orderId\" integer, interval year to month)"
+            })
+    void decodesTheRowTypesOfATrinoView(String type) throws IOException {
+        createTable(TEXT, "dummy string");
+        String json = "{\"originalSql\": \"TABLE u\", \"columns\": [{\"name\": \"a\", \"type\": \"%s\"}]}"
+                .formatted(type.replace("\"", "\\\""));
+        metastore.viewText =
+                "/* Presto View: %s */".formatted(Base64.getEncoder().encodeToString(json.getBytes(UTF_8)));
+        Column column = metastore
+                .createCatalog()
+                .findView("s", "t")
+                .orElseThrow()
+                .columns()
+                .getFirst();
+        assertThat(TypeNames.getQuotedName(column.type())).isEqualTo(type);
     }
 }

@@ -21,6 +21,10 @@ import java.util.stream.Collectors;
 /** Parses the SQL type of a declared column. */
 public final class TypeParser {
     private static final Pattern TOKEN = Pattern.compile("\"(?:[^\"]++|\"\")*+\"|[^\\s(),\"]+|\\S");
+    /** No type starts with one of these, so the token before it is no field name. */
+    private static final Set<String> SECOND_TOKENS_OF_TYPES =
+            Set.of("(", ",", ")", "day", "year", "with", "without", "precision");
+
     private static final int MAX_DEPTH = 100;
 
     private final Deque<String> tokens;
@@ -29,9 +33,10 @@ public final class TypeParser {
 
     private TypeParser(String text, boolean allowsAnonymousFields) {
         this.allowsAnonymousFields = allowsAnonymousFields;
-        tokens = TOKEN.matcher(text.toLowerCase(Locale.ROOT))
+        tokens = TOKEN.matcher(text)
                 .results()
                 .map(match -> match.group())
+                .map(token -> allowsAnonymousFields && token.startsWith("\"") ? token : token.toLowerCase(Locale.ROOT))
                 .collect(Collectors.toCollection(ArrayDeque::new));
     }
 
@@ -40,7 +45,7 @@ public final class TypeParser {
         return parseType(text, false);
     }
 
-    /** Also accepts row fields without names, if {@code allowsAnonymousFields}. */
+    /** Also accepts row fields without names, and keeps the letter case of quoted ones, if {@code allowsAnonymousFields}. */
     public static Type parseType(String text, boolean allowsAnonymousFields) {
         TypeParser parser = new TypeParser(text, allowsAnonymousFields);
         Type type = parser.readType(0);
@@ -85,7 +90,7 @@ public final class TypeParser {
     }
 
     private boolean isAnonymousField() {
-        return allowsAnonymousFields && Set.of("(", ",", ")").contains(Iterables.get(tokens, 1, ""));
+        return allowsAnonymousFields && SECOND_TOKENS_OF_TYPES.contains(Iterables.get(tokens, 1, ""));
     }
 
     private <T> List<T> readArguments(Supplier<T> reader) {

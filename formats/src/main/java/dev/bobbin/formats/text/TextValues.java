@@ -79,7 +79,8 @@ public final class TextValues {
 
     private static @Nullable Value parseOrThrow(Type type, String text) {
         return switch (type) {
-            case VarcharType _ -> Value.of(text);
+            case VarcharType(int length) ->
+                text.length() <= length || text.codePointCount(0, text.length()) <= length ? Value.of(text) : null;
             case SimpleType.BOOLEAN ->
                 text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")
                         ? Value.of(Boolean.parseBoolean(text))

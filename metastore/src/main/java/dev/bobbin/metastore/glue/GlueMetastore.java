@@ -22,7 +22,10 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.glue.GlueClient;
 import software.amazon.awssdk.services.glue.model.Database;
 import software.amazon.awssdk.services.glue.model.EntityNotFoundException;
+import software.amazon.awssdk.services.glue.model.FederationSourceRetryableException;
 import software.amazon.awssdk.services.glue.model.InvalidInputException;
+import software.amazon.awssdk.services.glue.model.InvalidStateException;
+import software.amazon.awssdk.services.glue.model.OperationTimeoutException;
 
 /** A Glue Data Catalog. Credentials come from the default chain of the AWS SDK, as those of S3 do. */
 public final class GlueMetastore implements HiveMetastore {
@@ -104,7 +107,7 @@ public final class GlueMetastore implements HiveMetastore {
         return call("list the partitions of " + table.getQualifiedName(), () -> {
             try {
                 return fetchPartitions(table, expression, filter, maxCount);
-            } catch (InvalidInputException _) {
+            } catch (InvalidInputException | InvalidStateException e) {
                 // Glue refuses a key that is a reserved word, and a numeric key of a table that has a NULL partition.
                 return fetchPartitions(table, "", filter, maxCount);
             }
@@ -159,6 +162,8 @@ public final class GlueMetastore implements HiveMetastore {
         return calls.call(
                 action,
                 failure -> failure instanceof SdkClientException
+                        || failure instanceof OperationTimeoutException
+                        || failure instanceof FederationSourceRetryableException
                         || (failure instanceof AwsServiceException e
                                 && (e.isThrottlingException() || e.statusCode() >= 500)),
                 request);

@@ -27,6 +27,7 @@ import io.delta.kernel.internal.actions.AddFile;
 import io.delta.kernel.internal.util.VectorUtils;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -57,7 +58,8 @@ record LoggedFile(DeltaFile file, String statistics) {
     static LoggedFile create(DeltaSchema schema, AddFile action) {
         String path = PartitionNames.unescapeText(action.getPath());
         String location = ABSOLUTE_PATH.matcher(action.getPath()).lookingAt() ? path : schema.location() + "/" + path;
-        Map<String, String> texts = VectorUtils.toJavaMap(action.getPartitionValues());
+        Map<String, String> texts = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        texts.putAll(VectorUtils.toJavaMap(action.getPartitionValues()));
         List<Value> values = schema.partitionColumns().stream()
                 .map(column -> {
                     String text = Strings.nullToEmpty(

@@ -42,10 +42,13 @@ import java.util.stream.IntStream;
 public final class StoredValues {
     private StoredValues() {}
 
-    /** Returns the index in {@code source} of each field of {@code target}, if both have the same distinct names, ignoring case. */
+    /** Returns the index in {@code source} of each field of {@code target}, if both have the same distinct names, or the same name or none at each position. It ignores case. */
     public static Optional<List<Integer>> matchFields(RowType source, RowType target) {
         List<String> sourceNames = listNames(source);
         List<String> targetNames = listNames(target);
+        if (sourceNames.equals(targetNames)) {
+            return Optional.of(IntStream.range(0, sourceNames.size()).boxed().toList());
+        }
         Set<String> names = Set.copyOf(sourceNames);
         return names.size() == sourceNames.size()
                         && names.size() == targetNames.size()
