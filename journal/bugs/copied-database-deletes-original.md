@@ -39,3 +39,7 @@
   stops all deletions. That covers REST and the purge, but no stopped original, which equals a moved one.
 - **Last change:** A [token and database IDs](../claim-identity.md) have replaced the log ID and the holds.
 - **Still open:** A `cp -a` of PostgreSQL's data directory, started on the original's port, has its ID and looks like a restart. On real processes, its `DROP` deleted a table that the original had not changed since the copy, and kept one that it had.
+- **Start time:** A claim is now also bound to PostgreSQL's start time, so that copy deletes nothing. The cost is a new claim after each restart
+  of the server; statements continue meanwhile. `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles` restarts it. A SQLite file that is
+  overwritten in place and a REST address remain open: every value in them is copied, and a copy that is taken after the last write of a counter or
+  token has that too.

@@ -66,6 +66,14 @@ final class LocalClaims {
                 clusters.forEach(cluster -> IcebergConnector.createClaims(
                                 configuration, warehouse.catalog(), () -> Optional.of(cluster))
                         .claimDirectory(location.toString(), boundIds, earlier::containsKey));
+                if (owners.isEmpty()) {
+                    var _ = IcebergConnector.linkEarlierRecords(
+                            configuration,
+                            warehouse.catalog(),
+                            List.of(),
+                            root -> claims.listOwners(root).stream()
+                                    .anyMatch(owner -> earlier.containsKey(owner) && hasSameCatalogs(owner, clusters)));
+                }
             }
         }
     }

@@ -91,6 +91,14 @@ public final class ClaimWarehouseCommand implements Callable<Integer> {
             System.out.printf(
                     "%s is claimed by %s.%n", location, String.join(", ", new TreeSet<>(claims.listOwners(location))));
         });
+        IcebergConnector.linkEarlierRecords(
+                        configuration,
+                        catalog,
+                        locations,
+                        root -> claims.listOwners(root).contains(cluster))
+                .forEach(root -> System.out.printf(
+                        "%s also has garbage records or protected files. Claim it too if it was this catalog's location, and not that of a copy's original.%n",
+                        root));
         System.out.println("""
             A claim declares sole ownership: the owners' catalogs list every table that uses these files.
             A table that is only registered or imported in another catalog leaves no trace here, and loses its files

@@ -12,7 +12,7 @@ import dev.bobbin.filesystem.RoutingStorage;
 import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
-import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.DirectoryCatalog;
 import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.StoredTable;
@@ -20,17 +20,29 @@ import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.TableVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Only coordinators read the log. A split has all that a worker needs to know about its file. */
 record DeltaCatalog(String name, TableLocator locator, FileStorage storage, FooterCache footers, DeltaCache cache)
-        implements Catalog {
+        implements DirectoryCatalog {
     @Override
     public List<String> listSchemas() {
         return locator.listSchemas().stream()
                 .filter(schema -> !schema.equals("information_schema"))
                 .toList();
+    }
+
+    @Override
+    public Map<String, String> findTablesByDirectory(Predicate<String> includesDirectory) {
+        Map<String, String> tables = new TreeMap<>();
+        listSchemas()
+                .forEach(schema -> locator.findTablesByDirectory(schema, includesDirectory)
+                        .forEach((directory, table) -> tables.put(directory, schema + "." + table)));
+        return tables;
     }
 
     @Override

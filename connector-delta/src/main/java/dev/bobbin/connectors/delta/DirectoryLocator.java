@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -44,6 +45,14 @@ record DirectoryLocator(FileStorage storage, String root) implements TableLocato
                 .flatMap(path -> DeltaLog.findLog(storage, root + "/" + path))
                 .or(() -> Optional.ofNullable(listTableDirectories(schema).get(table))
                         .flatMap(location -> DeltaLog.findLog(storage, location)));
+    }
+
+    @Override
+    public Map<String, String> findTablesByDirectory(String schema, Predicate<String> includesDirectory) {
+        return listTableDirectories(schema).entrySet().stream()
+                .filter(table -> includesDirectory.test(table.getValue())
+                        && storage.listDirectories(table.getValue()).contains(DeltaLog.DIRECTORY_NAME))
+                .collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
     }
 
     private Map<String, String> listTableDirectories(String schema) {

@@ -8,7 +8,10 @@ import dev.bobbin.metastore.HiveMetastore;
 import dev.bobbin.metastore.MetastoreTable;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Finds the tables that Spark or Trino registered in a metastore. Only their location is used; the log has the schema. */
 record MetastoreLocator(FileStorage storage, HiveMetastore metastore) implements TableLocator {
@@ -37,13 +40,24 @@ record MetastoreLocator(FileStorage storage, HiveMetastore metastore) implements
                 throw new BobbinException(
                         StandardErrorCode.NOT_SUPPORTED, "%s is not a Delta table".formatted(table.getQualifiedName()));
             }
-            String location = table.storage()
-                    .serdeParameters()
-                    .getOrDefault("path", table.storage().location());
+            String location = getLocation(table);
             return DeltaLog.findLog(storage, location)
                     .orElseThrow(() -> new BobbinException(
                             ConnectorErrorCode.DELTA_LAKE_INVALID_TABLE,
                             "The location %s of %s has no Delta log".formatted(location, table.getQualifiedName())));
         });
+    }
+
+    @Override
+    public Map<String, String> findTablesByDirectory(String schema, Predicate<String> includesDirectory) {
+        return metastore.listTables(schema).stream()
+                .filter(table -> isDeltaTable(table) && includesDirectory.test(getLocation(table)))
+                .collect(Collectors.toMap(MetastoreLocator::getLocation, MetastoreTable::name, (first, _) -> first));
+    }
+
+    private static String getLocation(MetastoreTable table) {
+        return table.storage()
+                .serdeParameters()
+                .getOrDefault("path", table.storage().location());
     }
 }

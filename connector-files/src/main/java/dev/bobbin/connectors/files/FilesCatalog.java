@@ -2,6 +2,7 @@ package dev.bobbin.connectors.files;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import dev.bobbin.connectors.files.export.Export;
@@ -16,7 +17,7 @@ import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.formats.table.TransactionalFormats;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
-import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.DirectoryCatalog;
 import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
@@ -26,15 +27,18 @@ import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.io.PlanningSlot;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Exposes the directories {@code <root>/<schema>/<table>} as tables. Names from SQL are only compared with listed names
  * and never become part of a path, so a query cannot leave the root.
  */
-public class FilesCatalog implements Catalog {
+public class FilesCatalog implements DirectoryCatalog {
     private static final int MAX_RECENT_DIRECTORY_COUNT = 10_000;
 
     final FileStorage storage;
@@ -100,6 +104,25 @@ public class FilesCatalog implements Catalog {
                             .map(found -> TableDefinition.ofColumns(found.getColumns()));
                 })
                 .orElse(_ -> Optional.empty());
+    }
+
+    /** It omits the directories of Iceberg tables, which this catalog refuses to read. */
+    @Override
+    public Map<String, String> findTablesByDirectory(Predicate<String> includesDirectory) {
+        Map<String, String> tables = new TreeMap<>();
+        for (String schema : Iterables.filter(listSchemaDirectories(), name -> !FileStorage.isHidden(name))) {
+            for (String table : storage.listDirectories(root + "/" + schema)) {
+                String directory = root + "/" + schema + "/" + table;
+                if (!FileStorage.isHidden(table)
+                        && !TransactionalFormats.isMarkerDirectory(table)
+                        && includesDirectory.test(directory)
+                        && storage.listDirectories(directory).stream()
+                                .noneMatch(TransactionalFormats::isMarkerDirectory)) {
+                    tables.put(directory, (schema + "." + table).toLowerCase(Locale.ROOT));
+                }
+            }
+        }
+        return tables;
     }
 
     @Override

@@ -27,6 +27,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.DirectoryCatalog;
 import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.View;
@@ -62,6 +63,19 @@ class HiveCatalogTest {
 
     private String readRows(String... columns) {
         return metastore.readRows(columns);
+    }
+
+    @Test
+    void findsATableByItsOwnDirectoryAndByThatOfAPartition() {
+        metastore = new FakeMetastore(root, FakeMetastore.PARQUET, "a int");
+        metastore.addPartitionAt("s3://lake/orders/data");
+        metastore.addPartitionAt("s3://other/day");
+        DirectoryCatalog catalog = (DirectoryCatalog) metastore.createCatalog();
+
+        assertThat(catalog.findTablesByDirectory(
+                        directory -> directory.startsWith("s3://lake") || directory.contains(root.toString())))
+                .hasSize(2)
+                .containsEntry("s3://lake/orders/data", "s.t");
     }
 
     @ParameterizedTest

@@ -76,7 +76,9 @@ public final class CatalogLoader {
                         }
                     });
         }
-        return Catalogs.of(catalogs);
+        Catalogs created = Catalogs.of(catalogs);
+        context.setCatalogs(created);
+        return created;
     }
 
     /** Returns the results of {@link Connector#findCatalogAddress}. */

@@ -1,5 +1,6 @@
 package dev.bobbin.spi.registry;
 
+import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.io.RangeCache;
 import dev.bobbin.spi.write.ClusterIdentity;
@@ -13,6 +14,7 @@ public final class ConnectorContext {
     private final ClusterIdentity clusterIdentity;
     private final RangeCache rangeCache;
     private final Map<Class<?>, Object> sharedInstances = new HashMap<>();
+    private volatile Map<String, Catalog> catalogs = Map.of();
 
     ConnectorContext(MountChecks mountChecks, ClusterIdentity clusterIdentity, RangeCache rangeCache) {
         this.rangeCache = rangeCache;
@@ -22,6 +24,15 @@ public final class ConnectorContext {
 
     public ClusterIdentity getClusterIdentity() {
         return clusterIdentity;
+    }
+
+    /** Returns the catalogs of all connectors by name; none while they are being created. */
+    public Map<String, Catalog> getCatalogs() {
+        return catalogs;
+    }
+
+    void setCatalogs(Catalogs created) {
+        catalogs = created.byName();
     }
 
     public RangeCache getRangeCache() {

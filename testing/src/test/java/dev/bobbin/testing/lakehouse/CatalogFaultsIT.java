@@ -196,7 +196,9 @@ class CatalogFaultsIT {
 
             database.crash();
             database.start();
-            original.execute("DROP TABLE t", session);
+            // A copy of the data directory at this address would look the same.
+            dropAndTryToPurge(original, session);
+            claimLocation(createConfiguration(database, "production", "bobbin", directory), directory);
             original.execute("CALL system.purge_garbage('s', 't')", session);
             assertThat(directory.resolve("s")).isEmptyDirectory();
         }
@@ -339,15 +341,19 @@ class CatalogFaultsIT {
                 .hasMessageContaining("has not claimed");
     }
 
+    private static void claimLocation(Configuration configuration, Path location) {
+        IcebergConnector.createClaims(configuration, "lake", () -> Optional.of("c1-1"))
+                .claimDirectory(location.toString(), IcebergConnector.readDatabaseIds(configuration), _ -> false);
+    }
+
     private static LocalQueryRunner createOwner(PostgresServer database, String schema, Path location)
             throws SQLException {
         try (Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "")) {
             connection.createStatement().execute("CREATE SCHEMA " + schema);
         }
         Configuration configuration = createConfiguration(database, schema, "bobbin", location);
+        claimLocation(configuration, location);
         ClusterIdentity cluster = () -> Optional.of("c1-1");
-        IcebergConnector.createClaims(configuration, "lake", cluster)
-                .claimDirectory(location.toString(), IcebergConnector.readDatabaseIds(configuration), _ -> false);
         return new LocalQueryRunner(CatalogLoader.load(configuration, MountChecks.NONE, cluster));
     }
 

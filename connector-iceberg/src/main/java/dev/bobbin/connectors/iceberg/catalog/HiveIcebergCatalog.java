@@ -7,12 +7,12 @@ import dev.bobbin.connectors.iceberg.change.ExpireSnapshots;
 import dev.bobbin.connectors.iceberg.change.RemoveOrphanFiles;
 import dev.bobbin.connectors.iceberg.change.TableChange;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
+import dev.bobbin.connectors.iceberg.deletion.OtherCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.ReadOnlyHiveMetastore;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.connectors.iceberg.metastore.WritableHiveMetastore;
 import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.spi.io.MountChecks;
-import java.util.List;
 
 /**
  * Changes the rows and definitions of existing tables in a Hive Metastore. Its requests for names have no condition, and its Hive tables may
@@ -29,7 +29,7 @@ public final class HiveIcebergCatalog extends WritableIcebergCatalog {
             WarehouseIdentity identity,
             MountChecks mountChecks,
             CatalogOptions options) {
-        super(calls, () -> hive, garbage, footers, identity, mountChecks, options, List::of);
+        super(calls, () -> hive, garbage, footers, identity, mountChecks, options, OtherCatalogs.NONE);
         this.hive = hive;
     }
 

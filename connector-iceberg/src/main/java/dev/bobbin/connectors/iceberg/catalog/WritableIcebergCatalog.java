@@ -35,6 +35,7 @@ import dev.bobbin.connectors.iceberg.commit.FileCleaner;
 import dev.bobbin.connectors.iceberg.deletion.DroppedTables;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
+import dev.bobbin.connectors.iceberg.deletion.OtherCatalogs;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
@@ -116,7 +117,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
             WarehouseIdentity identity,
             MountChecks mountChecks,
             CatalogOptions options,
-            Supplier<List<IcebergCollector>> otherCatalogs) {
+            OtherCatalogs otherCatalogs) {
         super(calls, metastore, garbage.storage(), footers, identity);
         visibility = new WriteVisibility(storage, identity, mountChecks);
         this.garbage = garbage;

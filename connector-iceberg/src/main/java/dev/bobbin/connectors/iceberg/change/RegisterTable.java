@@ -1,8 +1,10 @@
 package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
+import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.RegisteredVersions;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,7 +16,12 @@ public record RegisterTable(QualifiedName name, @Nullable String uuid, String me
     @Override
     public CommitDecision decideUpdate(CommitAttempt attempt) {
         CatalogChecks.checkNameAvailable(attempt.metastore(), name);
-        return CommitDecision.of(new Update.RegisterTable(name, uuid, metadataLocation));
+        String location = RegisteredVersions.writeVersion(
+                MetadataFiles.findMetadata(attempt.newFiles(), metadataLocation)
+                        .orElseThrow(() -> CatalogChecks.createMissingError("Table", name)),
+                attempt.garbage().store().getWarehouse().getRoot(),
+                attempt.newFiles());
+        return CommitDecision.of(new Update.RegisterTable(name, uuid, location, metadataLocation));
     }
 
     @Override

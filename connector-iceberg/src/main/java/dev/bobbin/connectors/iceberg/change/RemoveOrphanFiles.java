@@ -31,7 +31,7 @@ import org.apache.iceberg.TableMetadata;
 public record RemoveOrphanFiles(TableIdentity table, long minimumAgeMillis, long startEpochMillis)
         implements TableChange {
     /** The default of {@code query_max_run_time}. The files of a write without an outcome stay this long. */
-    private static final Duration MAX_WRITE_DURATION = Duration.ofDays(100);
+    static final Duration MAX_WRITE_DURATION = Duration.ofDays(100);
 
     /** Much longer than {@code query.commit-timeout}. The files that a commit attempt writes stay this long. */
     private static final Duration MAX_COMMIT_DURATION = Duration.ofDays(1);

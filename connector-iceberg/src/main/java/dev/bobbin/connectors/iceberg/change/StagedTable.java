@@ -5,6 +5,7 @@ import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.RegisteredVersions;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import java.util.Map;
 import org.apache.iceberg.BaseTable;
@@ -34,7 +35,7 @@ final class StagedTable extends StaticTableOperations {
     StagedTable(QualifiedName name, TableMetadata metadata, FileIO files) {
         super(metadata, files);
         this.name = name;
-        this.metadata = DroppedPartitionSources.restoreColumns(metadata, files);
+        this.metadata = RegisteredVersions.enableExpiry(DroppedPartitionSources.restoreColumns(metadata, files));
         result = metadata;
         table = new BaseTable(this, name.toString(), _ -> {});
     }

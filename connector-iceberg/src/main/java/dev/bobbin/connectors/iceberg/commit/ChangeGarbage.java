@@ -25,6 +25,7 @@ import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.core.error.BobbinException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -94,7 +95,8 @@ public final class ChangeGarbage {
     /** With a ledger, a move is conditional on its base. A REST catalog passes the last version to its {@code DropListener}. */
     void prepareSwap(String key, CatalogChange change, Update update) {
         Map<String, Pointer> dropsByKey = new LinkedHashMap<>();
-        if (update instanceof Update.RegisterTable registration && change instanceof RegisterTable) {
+        if (update instanceof Update.RegisterTable registration
+                && !(change instanceof UndropTable undrop && undrop.table().isDroppedVersion())) {
             recorder.protectFiles(key, registration.metadataLocation());
         } else if (update instanceof Update.Move move && move.newName() == null) {
             if (!move.keepsFiles()) {
@@ -140,7 +142,7 @@ public final class ChangeGarbage {
             return List.of();
         }
         return switch (change) {
-            case PurgeGarbage purge -> collector.purgeGarbage(purge.purge());
+            case PurgeGarbage purge -> purgeGarbage(purge);
             case RemoveOrphanFiles removal ->
                 addClaimWarning(
                         calls.call("find orphan files", () -> removal.recordGarbage(key, metastore.get(), recorder)));
@@ -157,6 +159,17 @@ public final class ChangeGarbage {
             }
             default -> List.of();
         };
+    }
+
+    private List<String> purgeGarbage(PurgeGarbage purge) {
+        List<String> warnings = new ArrayList<>(collector.purgeGarbage(purge.purge()));
+        try {
+            warnings.addAll(calls.call(
+                    "find uncommitted writes", () -> purge.describeOpenWrites(metastore.get(), recorder.storage())));
+        } catch (BobbinException e) {
+            warnings.add("The files of uncommitted writes may stay: " + e.getMessage());
+        }
+        return warnings;
     }
 
     /** Returns whether an attempt of {@code change} writes records or lists before its swap. */

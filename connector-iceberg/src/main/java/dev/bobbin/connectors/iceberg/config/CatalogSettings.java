@@ -12,6 +12,7 @@ import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
+import dev.bobbin.connectors.iceberg.deletion.OtherCatalogs;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
@@ -43,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +60,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
             InstantSource clock,
             FooterCache footers,
             ClusterIdentity cluster,
-            Supplier<List<IcebergCollector>> otherCatalogs) {
+            OtherCatalogs otherCatalogs) {
         String type = config.getValue(CatalogConfig.TYPE);
         boolean hasLog = type.equals("iceberg");
         RestSettings rest = type.equals("iceberg-rest") ? new RestSettings(config, clock) : null;
@@ -90,6 +92,26 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                 calls, metastore, garbage, footers, getIdentity(), mountChecks, getOptions(), otherCatalogs);
     }
 
+    /** A catalog of type {@code iceberg} is in its location, and only a REST catalog's records depend on its configured name. */
+    Set<String> linkEarlierRecords(List<String> directories, Predicate<String> isOwned) {
+        String type = config.getValue(CatalogConfig.TYPE);
+        if (type.equals("iceberg") || findRoot() == null) {
+            return Set.of();
+        }
+        String address = type.equals("iceberg-rest")
+                ? config.getValue(IcebergConfig.CATALOG_URI) + " "
+                        + config.findValue(IcebergConfig.REST_WAREHOUSE).orElse("")
+                : null;
+        return createCatalog(
+                        RangeCache.NONE,
+                        InstantSource.system(),
+                        new FooterCache(),
+                        ClusterIdentity.NONE,
+                        OtherCatalogs.NONE)
+                .getGarbageCollector()
+                .linkEarlierRecords(directories, address, isOwned);
+    }
+
     private CatalogOptions getOptions() {
         return new CatalogOptions(
                 config.getValue(CatalogOptions.REGISTER_TABLE_ENABLED),
@@ -116,7 +138,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                     new ReadOnlyHiveMetastore(MetastoreConfig.createGlueMetastore(config), new StorageFileIo(storage));
             return new HiveOrGlueCatalog(
                     new IcebergCatalog(calls, () -> glue, storage, footers, getIdentity()),
-                    new IcebergCollector(calls, () -> glue, garbage, List::of));
+                    new IcebergCollector(calls, () -> glue, garbage, OtherCatalogs.NONE));
         }
         HiveIcebergCatalog hive = new HiveIcebergCatalog(
                 calls,
@@ -152,7 +174,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
         getIdentity().checkCatalog();
         return createCalls(JDBC_SECRET_KEYS).callOnce("identify its database", () -> {
             try (JdbcPointerStore store = createJdbcConnector(false).get()) {
-                return store.findDatabaseId();
+                return store.findInstanceId();
             }
         });
     }

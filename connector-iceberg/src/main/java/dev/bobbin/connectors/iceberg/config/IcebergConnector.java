@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.config;
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
+import dev.bobbin.connectors.iceberg.deletion.OtherCatalogs;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.config.ConfigKey;
@@ -23,8 +24,10 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Creates the Iceberg catalogs, and gives each collector the others, any of which may share its files. */
@@ -63,10 +66,12 @@ public final class IcebergConnector implements Connector {
                         InstantSource.system(),
                         footers,
                         context.getClusterIdentity(),
-                        () -> collectors.entrySet().stream()
-                                .filter(peer -> !peer.getKey().equals(name))
-                                .map(Map.Entry::getValue)
-                                .toList());
+                        new OtherCatalogs(
+                                () -> collectors.entrySet().stream()
+                                        .filter(peer -> !peer.getKey().equals(name))
+                                        .map(Map.Entry::getValue)
+                                        .toList(),
+                                context::getCatalogs));
                 catalogs.put(name, catalog);
                 collectors.put(name, catalog.getGarbageCollector());
             }
@@ -132,5 +137,15 @@ public final class IcebergConnector implements Connector {
             throw new ConfigurationException("The configuration has no Iceberg catalog '%s'".formatted(name));
         }
         return new StorageClaims(StorageConfig.createStorage(config), cluster);
+    }
+
+    /**
+     * Lets the catalog {@code name} find the garbage records that it had under another location or name, in or above {@code directories}
+     * and its tables. Returns the locations that have such records, and that are not owned.
+     */
+    public static Set<String> linkEarlierRecords(
+            Configuration configuration, String name, List<String> directories, Predicate<String> isOwned) {
+        CatalogSettings settings = new CatalogSettings(new CatalogConfig(name, configuration), MountChecks.NONE);
+        return settings.usesHiveOrGlue() ? Set.of() : settings.linkEarlierRecords(directories, isOwned);
     }
 }

@@ -3,15 +3,21 @@ package dev.bobbin.connectors.iceberg.deletion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import dev.bobbin.connectors.iceberg.metastore.RegisteredVersions;
+import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.filesystem.FileStorage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,6 +31,7 @@ final class CatalogReferences {
     private final List<GarbageStore.Entry> drops = new ArrayList<>();
     private final List<String> damagedRecords = new ArrayList<>();
     private final Map<String, QualifiedName> tablesByImportedFile = new HashMap<>();
+    private final Set<String> listRoots = new HashSet<>();
     private final Set<String> candidates;
     private final Map<String, List<String>> filesByMetadataLocation = new HashMap<>();
     private final Map<String, String> listDirectoriesByProtectedFile = new HashMap<>();
@@ -82,13 +89,48 @@ final class CatalogReferences {
         return damagedRecords;
     }
 
-    void addProtectedFiles(ProtectedFiles files) {
-        files.forEachFile((file, listDirectory) -> {
-            String resolved = realLocations.resolveFile(file);
-            if (candidates.contains(resolved)) {
-                listDirectoriesByProtectedFile.put(resolved, listDirectory);
+    /** Reads the lists in the location {@code root}, once. */
+    void addProtectedFiles(FileStorage storage, String root) {
+        if (!listRoots.contains(root)) {
+            new ProtectedFiles(storage, root).forEachFile((file, listDirectory) -> {
+                String resolved = realLocations.resolveFile(file);
+                if (candidates.contains(resolved)) {
+                    listDirectoriesByProtectedFile.put(resolved, listDirectory);
+                }
+            });
+            listRoots.add(root);
+        }
+    }
+
+    /** Reads the lists that a catalog may have written for the table of {@code record} when it had another location. */
+    void addEarlierProtection(FileStorage storage, GarbageRecord record) {
+        for (String root : IcebergLocations.listAncestors(record.layout().location())) {
+            if (!listRoots.contains(root)
+                    && Listings.listIfPermitted(storage, new ProtectedFiles(storage, root).getDirectory())
+                            .isEmpty()) {
+                listRoots.add(root);
             }
-        });
+            addProtectedFiles(storage, root);
+        }
+        if (record.cause() == GarbageRecord.Cause.DROP_VIEW) {
+            return;
+        }
+        FileIO io = new StorageFileIo(storage);
+        Stream.of(
+                        Stream.ofNullable(record.metadataLocation()),
+                        getDrops().stream().filter(record::hasSameTable).map(GarbageRecord::metadataLocation),
+                        relations.stream()
+                                .map(ListedRelation::summary)
+                                .filter(relation -> relation.uuid() != null
+                                        && relation.uuid()
+                                                .equals(record.layout().uuid()))
+                                .map(RelationSummary::metadataLocation))
+                .flatMap(locations -> locations)
+                .filter(Objects::nonNull)
+                .distinct()
+                .flatMap(location -> MetadataFiles.findMetadata(io, location).stream())
+                .flatMap(table -> RegisteredVersions.findListRoot(table).stream())
+                .forEach(root -> addProtectedFiles(storage, root));
     }
 
     /** Returns the directory of a list of {@link ProtectedFiles} that has the candidate {@code file}. */

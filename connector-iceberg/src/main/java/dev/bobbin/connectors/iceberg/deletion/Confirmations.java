@@ -21,17 +21,24 @@ record Confirmations(GarbageStore store, GarbageStore.Entry entry) {
      * @param reason completes "The files stay because"
      */
     void checkConfirmed(String subject, String reason) {
-        String subjectFile = "%s/%s/%s/%s"
-                .formatted(
-                        store.getWarehouse().getRoot(),
-                        GarbageStore.DIRECTORY_NAME,
-                        GarbageStore.CONFIRMATION_SUFFIX,
-                        URLEncoder.encode(subject, UTF_8));
-        if (!isRecordConfirmed() && !store.hasFile(subjectFile)) {
+        if (!isConfirmed(subject)) {
             throw new DeferredDeletionException(
-                    "%s. Repair that or, if no table uses the files, create the empty file %s (for all garbage, %s)"
-                            .formatted(reason, getRecordFile(), subjectFile));
+                    "%s. Resolve that or, if no table needs the files, create the empty file %s (for all garbage, %s)"
+                            .formatted(reason, getRecordFile(), getSubjectFile(subject)));
         }
+    }
+
+    boolean isConfirmed(String subject) {
+        return isRecordConfirmed() || store.hasFile(getSubjectFile(subject));
+    }
+
+    private String getSubjectFile(String subject) {
+        return String.join(
+                "/",
+                store.getWarehouse().getRoot(),
+                GarbageStore.DIRECTORY_NAME,
+                GarbageStore.CONFIRMATION_SUFFIX,
+                URLEncoder.encode(subject, UTF_8));
     }
 
     /** Precedes the use of an empty listing in place of a denied one. */

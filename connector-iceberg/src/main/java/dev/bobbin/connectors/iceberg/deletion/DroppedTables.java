@@ -32,9 +32,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The dropped tables whose files the collector has not begun to delete. */
 public record DroppedTables(GarbageRecorder garbage) {
-    /** @param recordLocation the garbage record of the drop */
+    /**
+     * @param recordLocation the garbage record of the drop
+     * @param isDroppedVersion false if {@code register_table} names another version, which another catalog has then written
+     */
     public record DroppedTable(
-            QualifiedName name, @Nullable String uuid, String metadataLocation, String recordLocation) {}
+            QualifiedName name,
+            @Nullable String uuid,
+            String metadataLocation,
+            String recordLocation,
+            boolean isDroppedVersion) {}
 
     /** Returns the table that was last dropped as {@code name} in this catalog, and not in a copy of it. */
     DroppedTable getLastDrop(Metastore metastore, GarbageStore.Listing listing, QualifiedName name) {
@@ -79,7 +86,7 @@ public record DroppedTables(GarbageRecorder garbage) {
                 .orElseThrow();
         TableMetadata table = readMetadata(io, last);
         checkHasAllFiles(last, table.metadataFileLocation());
-        return new DroppedTable(name, table.uuid(), table.metadataFileLocation(), last.location());
+        return new DroppedTable(name, table.uuid(), table.metadataFileLocation(), last.location(), true);
     }
 
     /** Returns {@code table} under {@code name}, if this catalog has dropped it. */
@@ -91,8 +98,12 @@ public record DroppedTables(GarbageRecorder garbage) {
         return Streams.findLast(drops.stream().filter(entry -> isVersion(entry.header(), table.metadataFileLocation())))
                 .or(() -> Streams.findLast(drops.stream()))
                 .map(entry -> {
-                    checkHasAllFiles(entry, table.metadataFileLocation());
-                    return new DroppedTable(name, table.uuid(), table.metadataFileLocation(), entry.location());
+                    boolean isDroppedVersion = isVersion(entry.header(), table.metadataFileLocation());
+                    String location = isDroppedVersion
+                            ? requireNonNull(entry.header().metadataLocation())
+                            : table.metadataFileLocation();
+                    checkHasAllFiles(entry, location);
+                    return new DroppedTable(name, table.uuid(), location, entry.location(), isDroppedVersion);
                 });
     }
 
@@ -150,7 +161,6 @@ public record DroppedTables(GarbageRecorder garbage) {
                 .findFirst()
                 .orElseThrow(() -> createMissingError(table.name()));
         GarbageRecord drop = entry.header();
-        boolean isDroppedVersion = isVersion(drop, table.metadataLocation());
         long now = store.getClock().readWallMillis();
         store.addRecord(new GarbageRecord(
                 key,
@@ -160,7 +170,7 @@ public record DroppedTables(GarbageRecorder garbage) {
                 now,
                 drop.layout(),
                 drop.metadataLocation(),
-                isDroppedVersion ? List.of(entry.location()) : List.of()));
+                table.isDroppedVersion() ? List.of(entry.location()) : List.of()));
         store.cancelPasses();
         if (entry.isDue(now)) {
             otherStores.get().forEach(GarbageStore::cancelPasses);
@@ -169,22 +179,11 @@ public record DroppedTables(GarbageRecorder garbage) {
             throw createMissingError(table.name());
         }
         checkHasAllFiles(entry, table.metadataLocation());
-        // register_table can name another version than the dropped one, which another catalog has then written.
-        if (!isDroppedVersion) {
-            garbage.protectFiles(key, table.metadataLocation());
-        }
     }
 
     /** Follows the commit of an undrop. The drop stays if the catalog has got another version, whose lists protect its files. */
     public void finishUndrop(String key, DroppedTable table) {
-        finishUndrop(
-                key,
-                garbage.store()
-                                .findRecord(table.recordLocation())
-                                .filter(drop -> !isVersion(drop, table.metadataLocation()))
-                                .isPresent()
-                        ? List.of()
-                        : List.of(table.recordLocation()));
+        finishUndrop(key, table.isDroppedVersion() ? List.of(table.recordLocation()) : List.of());
     }
 
     /** @param dropLocations the records of the drops that the undrop has reversed */

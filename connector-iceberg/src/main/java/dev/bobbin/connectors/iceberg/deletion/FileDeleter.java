@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,8 +26,15 @@ import org.slf4j.LoggerFactory;
  * Deletes those files of garbage records that one listing of the catalogs shows to be unused.
  *
  * @param batchLocations the records that the pass handles
+ * @param newTombstones by the name of their metadata file; the batch's plans precede them, and so lack them
  */
-record FileDeleter(String catalog, DeletionPass pass, CatalogReferences references, Set<String> batchLocations) {
+record FileDeleter(
+        String catalog,
+        DeletionPass pass,
+        CatalogReferences references,
+        DirectoryTables directoryTables,
+        Set<String> batchLocations,
+        Map<String, String> newTombstones) {
     private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
 
     /**
@@ -59,7 +67,9 @@ record FileDeleter(String catalog, DeletionPass pass, CatalogReferences referenc
                     versionCheck.run();
                 }
                 pass.checkNotCanceled();
-                UnknownVersions.addTombstone(storage, metadataLocation);
+                newTombstones.put(
+                        IcebergLocations.getFileName(metadataLocation),
+                        UnknownVersions.addTombstone(storage, metadataLocation));
                 return reason.isEmpty() && sameTables.stream().allMatch(this::isInBatch)
                         ? List.of()
                         : GarbageRecorder.describeKeptFiles(
@@ -133,8 +143,12 @@ record FileDeleter(String catalog, DeletionPass pass, CatalogReferences referenc
         Set<String> unused = Sets.difference(files, used);
         if (!unused.isEmpty()) {
             references.checkNoneIsBeingImported(unused);
+            directoryTables.checkNoneUses(unused, record.layout().location(), new Confirmations(pass.store(), entry));
             pass.beginDeletion(entry);
             levels.forEach(level -> storage.deleteFiles(List.copyOf(Sets.intersection(level, unused))));
+            storage.deleteFiles(unused.stream()
+                    .flatMap(file -> Stream.ofNullable(newTombstones.get(IcebergLocations.getFileName(file))))
+                    .toList());
         }
         files.stream()
                 .filter(file -> IcebergLocations.findWriteKey(file).isPresent())

@@ -251,7 +251,7 @@ public record GarbageRecorder(FileStorage storage, GarbageStore store, StorageCl
         return "The files are recorded as garbage, but stay because " + reason;
     }
 
-    static List<String> describeKeptFiles(Collection<String> locations, String reason) {
+    public static List<String> describeKeptFiles(Collection<String> locations, String reason) {
         return locations.isEmpty()
                 ? List.of()
                 : List.of("Kept %d of the files, such as %s, because %s"

@@ -22,13 +22,18 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -91,6 +96,7 @@ public final class GarbageStore {
     private final Warehouse warehouse;
     private final String catalogName;
     private final RetentionClock clock;
+    private final Map<String, String> linkTargets = new ConcurrentHashMap<>();
     private final Cache<String, GarbageRecord> headers =
             Caffeine.newBuilder().softValues().build();
 
@@ -156,6 +162,12 @@ public final class GarbageStore {
 
     void removeDropIntent(String key) {
         removeRecord(getIntentLocation(key));
+    }
+
+    /** The intent is beside the record, which may be in a linked directory. */
+    void removeDropIntent(Entry drop) {
+        removeRecord(IcebergLocations.getParent(drop.location()) + "/"
+                + IcebergLocations.getFileName(getIntentLocation(drop.header().key())));
     }
 
     private String getIntentLocation(String key) {
@@ -276,8 +288,30 @@ public final class GarbageStore {
         return new Listing(entries, damagedLocations, files);
     }
 
+    /** Lists the catalog's directory, and those that {@link RecordLinks} lead to. */
     private Map<String, Instant> listFiles() {
-        return warehouse.root() == null ? Map.of() : storage.listAllFiles(getDirectory());
+        Map<String, Instant> files = new TreeMap<>();
+        Set<String> visited = new HashSet<>();
+        Queue<String> directories = new ArrayDeque<>(warehouse.root() == null ? List.of() : List.of(getDirectory()));
+        while (!directories.isEmpty()) {
+            String directory = directories.remove();
+            if (visited.add(new RealLocations().resolveDirectory(directory))) {
+                Map<String, Instant> found = storage.listAllFiles(directory);
+                files.putAll(found);
+                found.keySet().stream()
+                        .filter(file -> file.endsWith(RecordLinks.LINK_SUFFIX))
+                        .forEach(link -> directories.add(linkTargets.computeIfAbsent(link, this::readText)));
+            }
+        }
+        return files;
+    }
+
+    /** Returns the catalog's location, and the earlier ones that the listings have led to. */
+    Stream<String> streamRoots() {
+        return Stream.concat(
+                Stream.ofNullable(warehouse.root()),
+                linkTargets.values().stream()
+                        .map(directory -> IcebergLocations.getParent(IcebergLocations.getParent(directory))));
     }
 
     /** An empty file is one that is being written, or whose writer was killed, so its change has not relied on it. */
@@ -307,13 +341,15 @@ public final class GarbageStore {
 
     /** Returns nothing if the file is missing or invalid. */
     Optional<GarbageRecord> findRecord(String location) {
-        return MetadataFiles.readIfValid(() -> {
-            try (InputStream input = new FileStream(storage.openFile(storage.describeFile(location)))) {
-                return LedgerFormat.decode(new String(input.readAllBytes(), UTF_8), GarbageRecord.class, location);
-            } catch (IOException e) {
-                throw FileStorage.createError("read", location, e);
-            }
-        });
+        return MetadataFiles.readIfValid(() -> LedgerFormat.decode(readText(location), GarbageRecord.class, location));
+    }
+
+    private String readText(String location) {
+        try (InputStream input = new FileStream(storage.openFile(storage.describeFile(location)))) {
+            return new String(input.readAllBytes(), UTF_8);
+        } catch (IOException e) {
+            throw FileStorage.createError("read", location, e);
+        }
     }
 
     void markDeletion(Entry entry) {
@@ -339,7 +375,7 @@ public final class GarbageStore {
         return new StorageFileIo(storage).newInputFile(location).exists();
     }
 
-    private String getDirectory() {
+    String getDirectory() {
         return "%s/%s/%s"
                 .formatted(requireNonNull(warehouse.root()), DIRECTORY_NAME, catalogName.replaceAll("[^\\w-]", "_"));
     }

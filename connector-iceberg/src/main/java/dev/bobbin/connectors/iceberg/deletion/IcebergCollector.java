@@ -8,6 +8,7 @@ import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -37,6 +39,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,18 +85,14 @@ public final class IcebergCollector implements GarbageCollector {
     private final GarbageStore store;
     private final StorageClaims claims;
     private final RetainedRecords records;
-    private final Supplier<List<IcebergCollector>> otherCatalogs;
+    private final OtherCatalogs otherCatalogs;
     private final Map<String, Deferral> deferrals = new ConcurrentHashMap<>();
 
     /** Keeps a purge from failing on files that this process is deleting. Safety does not depend on it. */
     private final Lock batchLock = new ReentrantLock(true);
 
-    /** @param otherCatalogs the collectors of the cluster's other Iceberg catalogs */
     public IcebergCollector(
-            CatalogCalls calls,
-            Supplier<Metastore> metastore,
-            GarbageRecorder recorder,
-            Supplier<List<IcebergCollector>> otherCatalogs) {
+            CatalogCalls calls, Supplier<Metastore> metastore, GarbageRecorder recorder, OtherCatalogs otherCatalogs) {
         this.calls = calls;
         this.metastore = metastore;
         this.recorder = recorder;
@@ -232,7 +231,10 @@ public final class IcebergCollector implements GarbageCollector {
     /** Precedes the commit of an undrop. It throws if the deletion of the table has begun. */
     public void protectDroppedTable(String key, DroppedTables.DroppedTable table) {
         new DroppedTables(recorder)
-                .protectFiles(key, table, () -> Lists.transform(otherCatalogs.get(), catalog -> catalog.store));
+                .protectFiles(
+                        key,
+                        table,
+                        () -> Lists.transform(otherCatalogs.collectors().get(), catalog -> catalog.store));
     }
 
     /**
@@ -255,6 +257,23 @@ public final class IcebergCollector implements GarbageCollector {
         listCatalogsWithRecords().stream().findFirst().ifPresent(catalog -> catalog.store.removeRecords(key));
     }
 
+    /** See {@link RecordLinks#linkDirectories}. The tables show the earlier locations that {@code directories} lacks. */
+    public Set<String> linkEarlierRecords(
+            List<String> directories, @Nullable String address, Predicate<String> isOwned) {
+        RecordLinks links = new RecordLinks(store);
+        Set<String> unownedRoots = new TreeSet<>(links.linkDirectories(directories.stream(), address, isOwned));
+        unownedRoots.addAll(links.linkDirectories(
+                listCatalog().stream()
+                        .flatMap(relation -> relation.directories().stream())
+                        .filter(directory ->
+                                store.getWarehouse().findRelativePath(directory).isEmpty())
+                        // No table's own directory is a catalog's location.
+                        .map(directory -> IcebergLocations.getParent(IcebergLocations.getParent(directory))),
+                address,
+                isOwned));
+        return unownedRoots;
+    }
+
     private List<IcebergCollector> listCatalogsWithRecords() {
         return listAllCatalogs().stream()
                 .filter(catalog -> catalog.store.getWarehouse().root() != null)
@@ -262,7 +281,8 @@ public final class IcebergCollector implements GarbageCollector {
     }
 
     private List<IcebergCollector> listAllCatalogs() {
-        return Stream.concat(Stream.of(this), otherCatalogs.get().stream()).toList();
+        return Stream.concat(Stream.of(this), otherCatalogs.collectors().get().stream())
+                .toList();
     }
 
     /** Returns a statement's warning if the cluster has a claim that is bound to another database. */
@@ -419,14 +439,14 @@ public final class IcebergCollector implements GarbageCollector {
                     new CatalogReferences(plans.values().stream().flatMap(DeletionPlan::streamFiles));
             List<Entry> retained = addReferences(references, maxEpochMillis);
             Map<String, String> databaseIds = new HashMap<>(readDatabaseId());
-            List<IcebergCollector> others = otherCatalogs.get();
+            List<IcebergCollector> others = otherCatalogs.collectors().get();
             for (IcebergCollector other : others) {
                 var _ = other.addReferences(references, maxEpochMillis);
                 databaseIds.putAll(other.readDatabaseId());
             }
             // A table that was unregistered before the listing of its catalog has protected its files by now.
             for (IcebergCollector catalog : Iterables.concat(List.of(this), others)) {
-                catalog.recorder.findProtectedFiles().ifPresent(references::addProtectedFiles);
+                catalog.store.streamRoots().forEach(root -> references.addProtectedFiles(catalog.storage, root));
             }
             UnknownVersions versions = new UnknownVersions(
                     storage,
@@ -437,7 +457,11 @@ public final class IcebergCollector implements GarbageCollector {
                     calls.catalog(),
                     pass,
                     references,
-                    plans.keySet().stream().map(Entry::location).collect(Collectors.toSet()));
+                    new DirectoryTables(
+                            otherCatalogs.catalogs().get(),
+                            plans.values().stream().flatMap(DeletionPlan::streamFiles)),
+                    plans.keySet().stream().map(Entry::location).collect(Collectors.toSet()),
+                    new HashMap<>());
             plans.forEach((entry, plan) -> {
                 try {
                     if (!isPurge && !entry.isDue(maxEpochMillis)) {
@@ -449,11 +473,14 @@ public final class IcebergCollector implements GarbageCollector {
                     if (!databaseIds.isEmpty()) {
                         checkClaimed(entry, plan, databaseIds);
                     }
+                    if (!plan.equals(DeletionPlan.EMPTY)) {
+                        references.addEarlierProtection(storage, entry.header());
+                    }
                     report.warnings()
                             .addAll(deleter.deleteUnusedFiles(
                                     entry, plan, () -> checkNoVersionIsUnknown(versions, entry, plan)));
                     if (entry.header().cause() == Cause.DROP_TABLE) {
-                        store.removeDropIntent(entry.header().key());
+                        store.removeDropIntent(entry);
                     }
                     store.removeRecord(entry.location());
                     references.removeRecord(entry.location());

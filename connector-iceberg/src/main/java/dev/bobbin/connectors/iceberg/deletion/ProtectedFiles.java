@@ -98,7 +98,7 @@ record ProtectedFiles(FileStorage storage, String root) {
     }
 
     /** It does not depend on the catalog's name, so the protection outlasts a rename. */
-    private String getDirectory() {
+    String getDirectory() {
         return "%s/%s/.protected".formatted(root, GarbageStore.DIRECTORY_NAME);
     }
 }

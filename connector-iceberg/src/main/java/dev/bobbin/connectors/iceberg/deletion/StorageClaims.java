@@ -93,7 +93,9 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
         Optional<String> condition = files.contains(name)
                 ? Maps.difference(parseDatabaseIds(files, name), databaseIds).entriesDiffering().keySet().stream()
                         .findFirst()
-                        .map(" with the present database of catalog %s, which may be a copy"::formatted)
+                        .map(
+                                " with the present database of catalog %s, which has restarted or may be a copy"
+                                        ::formatted)
                 : Optional.of("");
         return condition.map(text -> "this cluster has not claimed %s%s; an operator can run 'bobbin warehouse claim'"
                 .formatted(directory, text));
@@ -122,10 +124,7 @@ public record StorageClaims(FileStorage storage, ClusterIdentity cluster) {
                         .distinct()
                 : Stream.of(directory);
         for (String start : paths.toList()) {
-            // Above a bucket, only the scheme remains.
-            for (String path = start;
-                    !path.isEmpty() && !path.endsWith(":/");
-                    path = IcebergLocations.getParent(path)) {
+            for (String path : IcebergLocations.listAncestors(start)) {
                 Set<String> files = Listings.listIfPermitted(storage, path + "/" + DIRECTORY_NAME, onDenial)
                         .keySet();
                 if (!files.isEmpty()) {

@@ -59,8 +59,10 @@ record UnknownVersions(FileStorage storage, Metastore metastore, boolean hasLog,
         }
     }
 
-    static void addTombstone(FileStorage storage, String metadataLocation) {
+    /** Returns the tombstone's location. */
+    static String addTombstone(FileStorage storage, String metadataLocation) {
         new StorageFileIo(storage).createEmptyFileIfMissing(metadataLocation + TOMBSTONE_SUFFIX);
+        return metadataLocation + TOMBSTONE_SUFFIX;
     }
 
     /** Returns the tombstones of {@code locations}. */

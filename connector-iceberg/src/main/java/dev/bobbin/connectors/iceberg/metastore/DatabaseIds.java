@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Identifies the database of a JDBC catalog by values that survive its restart, and that differ in a dump or a physical copy. */
+/** Identifies the database of a JDBC catalog by values that differ in a dump or a physical copy. */
 final class DatabaseIds {
     /** Only the server's own address differs in a copy of the data directory that was started without a promotion. */
     private static final String OBJECT_QUERY = """
@@ -31,6 +31,15 @@ final class DatabaseIds {
         return Hashing.farmHashFingerprint64()
                 .hashString(catalog + " " + description, UTF_8)
                 .toString();
+    }
+
+    /** A copy of PostgreSQL's data directory at the original's address differs only as a restart does, in the server's start time. */
+    static String readInstanceId(JdbcDatabase database, String catalog) {
+        return readId(
+                database,
+                database.isPostgres()
+                        ? catalog + " " + database.queryValue("SELECT extract(epoch FROM pg_postmaster_start_time())")
+                        : catalog);
     }
 
     private static String describePostgres(JdbcDatabase database) {

@@ -4,11 +4,13 @@ import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Files;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.filesystem.S3Storage;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.LocationUtil;
@@ -67,6 +69,13 @@ public final class IcebergLocations {
         return location.substring(0, Math.max(location.lastIndexOf('/'), 0));
     }
 
+    /** Returns {@code directory} and those above it, up to a bucket or a child of the root, the nearest first. */
+    public static List<String> listAncestors(String directory) {
+        return Stream.iterate(
+                        directory, path -> !path.isEmpty() && !path.matches("\\w+:/*"), IcebergLocations::getParent)
+                .toList();
+    }
+
     public static String getFileName(String location) {
         return location.substring(location.lastIndexOf('/') + 1);
     }
@@ -77,7 +86,8 @@ public final class IcebergLocations {
     }
 
     public static boolean allowsDeletion(TableMetadata table) {
-        return table.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT);
+        return table.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)
+                || RegisteredVersions.GC_ENABLED_VALUE.equals(table.properties().get(TableProperties.GC_ENABLED));
     }
 
     /** Returns a text that is equal for all spellings of a location, such as {@code s3a://b/x} and {@code s3://b//x}. */

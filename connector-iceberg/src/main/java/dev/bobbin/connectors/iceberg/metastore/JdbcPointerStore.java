@@ -59,6 +59,11 @@ public final class JdbcPointerStore implements PointerStore, AutoCloseable {
     }
 
     @Override
+    public Optional<String> findInstanceId() {
+        return Optional.of(DatabaseIds.readInstanceId(database, catalog));
+    }
+
+    @Override
     public Optional<String> findDatabaseId() {
         return Optional.of(DatabaseIds.readId(database, catalog));
     }

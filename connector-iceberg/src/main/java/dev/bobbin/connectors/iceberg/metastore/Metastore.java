@@ -80,7 +80,7 @@ public interface Metastore {
     /** Returns whether the metastore has a ledger, to which each swap adds its outcome in the same atomic step. */
     boolean hasLedger();
 
-    /** Returns a hexadecimal ID of the catalog's database that a copy lacks. Only a JDBC catalog has one. */
+    /** Returns a hexadecimal ID of the catalog's database that a copy lacks, and that a restart of its server changes. Only a JDBC catalog has one. */
     default Optional<String> findDatabaseId() {
         return Optional.empty();
     }

@@ -191,7 +191,7 @@ public final class PointerMetastore implements Metastore {
 
     @Override
     public Optional<String> findDatabaseId() {
-        return store.findDatabaseId();
+        return store.findInstanceId();
     }
 
     @Override
@@ -202,7 +202,7 @@ public final class PointerMetastore implements Metastore {
     /** A directory has one log, so its path identifies the catalog. */
     private String computeWriterTag() {
         return Hashing.farmHashFingerprint64()
-                .hashString(findDatabaseId().orElseGet(warehouse::getRoot), StandardCharsets.UTF_8)
+                .hashString(store.findDatabaseId().orElseGet(warehouse::getRoot), StandardCharsets.UTF_8)
                 .toString()
                 .substring(0, WRITER_TAG_LENGTH);
     }
@@ -237,7 +237,7 @@ public final class PointerMetastore implements Metastore {
                                         move.newName(),
                                         move.base().kind(),
                                         move.base().metadataLocation()));
-            case Update.RegisterTable(QualifiedName name, String _, String location) ->
+            case Update.RegisterTable(QualifiedName name, String _, String location, String _) ->
                 new SwapPointer(null, new Pointer(name, Kind.TABLE, location));
             case Update.PutView put -> writeView(key, put, newFiles);
         };

@@ -55,6 +55,11 @@ public interface PointerStore {
     }
 
     /** See {@link Metastore#findDatabaseId}. */
+    default Optional<String> findInstanceId() {
+        return Optional.empty();
+    }
+
+    /** Like {@link #findInstanceId}, but the same after a restart. */
     default Optional<String> findDatabaseId() {
         return Optional.empty();
     }

@@ -254,11 +254,25 @@ public final class RestMetastore implements Metastore {
                 sendWithMarker(key, new Target(schema, null), key, request, fence);
             case Update.DropSchema(String schema) ->
                 sendWithMarker(key, new Target(schema, null), ABSENT_STATE, request, fence);
-            case Update.RegisterTable register ->
-                sendWithMarker(
-                        key, Target.ofRelation(register.name()), String.valueOf(register.uuid()), request, fence);
+            case Update.RegisterTable register -> sendRegistration(key, register, request, fence);
             default -> sendUnconditionally(request);
         };
+    }
+
+    /** A server may accept only a metadata file in the table's location. */
+    private Swap.Result sendRegistration(
+            String key, Update.RegisterTable register, Runnable request, CommitFence fence) {
+        Target target = Target.ofRelation(register.name());
+        String state = String.valueOf(register.uuid());
+        Swap.Result result = sendWithMarker(key, target, state, request, fence);
+        return result instanceof Swap.Refused && !register.metadataLocation().equals(register.originalLocation())
+                ? sendWithMarker(
+                        key,
+                        target,
+                        state,
+                        () -> client.registerTable(context, toIdentifier(register.name()), register.originalLocation()),
+                        fence)
+                : result;
     }
 
     /** Sends a request that gives {@code target} the {@code state}. No other is sent for {@code target} while this one is pending. */
@@ -455,7 +469,7 @@ public final class RestMetastore implements Metastore {
     private Runnable prepareRequest(String key, Update update) {
         return switch (update) {
             case Update.None _ -> () -> {};
-            case Update.RegisterTable(QualifiedName name, String _, String location) ->
+            case Update.RegisterTable(QualifiedName name, String _, String location, String _) ->
                 () -> client.registerTable(context, toIdentifier(name), location);
             case Update.CreateSchema(String schema, String location) ->
                 () -> client.createNamespace(

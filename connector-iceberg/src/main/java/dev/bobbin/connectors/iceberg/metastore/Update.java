@@ -49,8 +49,13 @@ public sealed interface Update {
             boolean keepsFiles)
             implements Update {}
 
-    /** Gives a free name to an existing version of a table. */
-    record RegisterTable(QualifiedName name, @Nullable String uuid, String metadataLocation) implements Update {}
+    /**
+     * Gives a free name to an existing version of a table.
+     *
+     * @param originalLocation the version from which {@link RegisteredVersions} has derived it, or else the same
+     */
+    record RegisterTable(QualifiedName name, @Nullable String uuid, String metadataLocation, String originalLocation)
+            implements Update {}
 
     record PutView(QualifiedName name, @Nullable ViewMetadata base, ViewDefinition view) implements Update {}
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import dev.bobbin.connectors.iceberg.DistinctCounts;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.vector.Value;
@@ -180,7 +181,7 @@ public final class TableDefinitions {
     /** Returns the directory that holds all of the table's files and no others, if Bobbin knows of one. */
     public static Optional<String> findOwnedDirectory(TableMetadata table) {
         boolean owned = table.location().equals(table.properties().get(OWNED_LOCATION_PROPERTY))
-                && table.propertyAsBoolean(TableProperties.GC_ENABLED, TableProperties.GC_ENABLED_DEFAULT)
+                && IcebergLocations.allowsDeletion(table)
                 && !table.properties().containsKey(TableProperties.WRITE_DATA_LOCATION)
                 && !table.properties().containsKey(TableProperties.WRITE_METADATA_LOCATION);
         return owned ? Optional.of(table.location()) : Optional.empty();

@@ -17,6 +17,7 @@ import dev.bobbin.connectors.iceberg.catalog.CatalogOptions;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
+import dev.bobbin.connectors.iceberg.deletion.OtherCatalogs;
 import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
@@ -207,10 +208,12 @@ abstract class CatalogFixture {
                 new WarehouseIdentity("lake", "warehouse-id", null, warehouse, null, false),
                 MountChecks.NONE,
                 new CatalogOptions(false, false, false, Set.of()),
-                () -> {
-                    afterListing.run();
-                    return List.of();
-                }));
+                new OtherCatalogs(
+                        () -> {
+                            afterListing.run();
+                            return List.of();
+                        },
+                        Map::of)));
     }
 
     private Metastore openMetastore(GarbageRecorder recorder) {

@@ -92,6 +92,19 @@ class CopiedDatabaseTest extends CatalogFixture {
     }
 
     @Test
+    void aPurgeOfTheDropsOfBothLeavesNoFile() throws IOException {
+        Lakehouse copy = connectToCopy("warehouse");
+        copy.execute(copy.prepareDrop("t"));
+        properties.put("garbage-retention", "7d");
+        Lakehouse original = Lakehouse.connect(properties);
+        original.execute(original.prepareDrop("t"));
+
+        assertThat(original.purgeGarbage("t")).isEmpty();
+
+        assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+    }
+
+    @Test
     void aCopyWhoseLocationIsALinkIntoTheOriginalsKeepsTheFiles() throws IOException {
         Files.createSymbolicLink(root.resolve("link"), warehouse.resolve("s"));
 

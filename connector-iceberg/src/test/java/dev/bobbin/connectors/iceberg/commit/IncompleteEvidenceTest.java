@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.registry.Catalogs;
@@ -140,6 +142,45 @@ class IncompleteEvidenceTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
+    @Test
+    void garbageWaitsWhileATableOfAFilesCatalogReadsItsDirectory() throws IOException {
+        Path table = Files.createDirectories(root.resolve("files/raw")).resolve("orders");
+        Files.createSymbolicLink(table, Path.of(getMetadata("t").location(), "data"));
+        peerProperties.putAll(
+                Map.of("type", "files", "location", root.resolve("files").toString()));
+        connectCatalogs();
+        sharedFile = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
+        lake.execute(lake.prepareDrop("t"));
+
+        assertPurgeWaits("the table peer.raw.orders reads");
+
+        Files.delete(table);
+        lake.purgeGarbage("t");
+        assertThat(sharedFile).doesNotExist();
+    }
+
+    @Test
+    void aFilesCatalogOnTheWarehouseKeepsNoGarbage() throws IOException {
+        peerProperties.putAll(Map.of("type", "files", "location", warehouse.toString()));
+        connectCatalogs();
+
+        lake.execute(lake.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void aPurgeNamesTheFilesOfAWriteWithoutAnOutcome() {
+        Write insert = first.prepareInsert("t", createRows(4, 5));
+        assertThat(first.purgeGarbage("t"))
+                .singleElement()
+                .asString()
+                .contains(insert.handle().idempotencyKey());
+
+        first.execute(insert);
+        assertThat(first.purgeGarbage("t")).isEmpty();
+    }
+
     private void assertPurgeWaits(String expectedReason) {
         assertThatThrownBy(() -> lake.purgeGarbage("t")).hasMessageContaining(expectedReason);
         assertThat(sharedFile).exists();
@@ -170,6 +211,8 @@ class IncompleteEvidenceTest extends CatalogFixture {
     private void connectCatalogs() {
         Catalogs catalogs = Lakehouse.loadCatalogs(Lakehouse.OWNER, Map.of("lake", properties, "peer", peerProperties));
         lake = new Lakehouse(catalogs.getWritableCatalog("lake"));
-        peer = new Lakehouse(catalogs.getWritableCatalog("peer"));
+        if (catalogs.getCatalog("peer") instanceof WritableIcebergCatalog catalog) {
+            peer = new Lakehouse(catalog);
+        }
     }
 }

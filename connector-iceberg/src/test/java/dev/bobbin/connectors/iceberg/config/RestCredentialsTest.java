@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
+import dev.bobbin.connectors.iceberg.deletion.OtherCatalogs;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
@@ -178,6 +179,7 @@ class RestCredentialsTest {
                 .forEach((key, value) -> keys.put("catalog.lake." + key, value));
         restSettings.forEach((key, value) -> keys.put("catalog.lake.iceberg.rest-catalog." + key, value));
         return new Lakehouse(new CatalogSettings(new CatalogConfig("lake", Configuration.of(keys)), MountChecks.NONE)
-                .createCatalog(RangeCache.NONE, () -> proxy.now, new FooterCache(), Optional::empty, List::of));
+                .createCatalog(
+                        RangeCache.NONE, () -> proxy.now, new FooterCache(), Optional::empty, OtherCatalogs.NONE));
     }
 }
