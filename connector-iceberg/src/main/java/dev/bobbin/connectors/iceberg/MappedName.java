@@ -34,14 +34,14 @@ public record MappedName(int fieldId, String name, long lastSequenceNumber) {
                         .toList();
     }
 
-    /** Returns {@code mapping} without {@code excludedNames}. */
+    /** Returns {@code mapping} without {@code excludedNames}, in any spelling that an import has added. */
     public static MappedFields removeNames(MappedFields mapping, List<MappedName> excludedNames) {
         return MappedFields.of(mapping.fields().stream()
                 .map(field -> {
                     Set<String> names = new LinkedHashSet<>(field.names());
                     excludedNames.stream()
                             .filter(excluded -> field.id() != null && field.id() == excluded.fieldId())
-                            .forEach(excluded -> names.remove(excluded.name()));
+                            .forEach(excluded -> names.removeIf(excluded.name()::equalsIgnoreCase));
                     return MappedField.of(
                             field.id(),
                             names,

@@ -151,9 +151,13 @@ public record ReusedNames(
         return versions.stream().anyMatch(version -> version.names().equals(names)) ? names : List.of();
     }
 
-    /** Returns the size in bytes of each field that had a reused name and has metrics in {@code file}, or 0 if they lack the size. */
-    public SortedMap<Integer, Long> sumFieldSizes(DataFile file) {
-        if (isEmpty()) {
+    /**
+     * Returns the size in bytes of each field that had a reused name and has metrics in {@code file}, or 0 if they lack the size.
+     *
+     * @param hasRemovedSchemas whether any field may have had a reused name
+     */
+    public SortedMap<Integer, Long> sumFieldSizes(DataFile file, boolean hasRemovedSchemas) {
+        if (isEmpty() && !hasRemovedSchemas) {
             return Collections.emptySortedMap();
         }
         Map<Integer, Long> leafSizes = new HashMap<>();
@@ -167,6 +171,9 @@ public record ReusedNames(
         leafSizes.forEach((leafId, sizeBytes) ->
                 streamPathToRoot(leafId, parentIds).forEach(id -> sizes.merge(id, sizeBytes, Long::sum)));
         sizes.keySet().retainAll(collectFieldIds());
+        if (hasRemovedSchemas) {
+            sizes.putAll(leafSizes);
+        }
         return sizes;
     }
 

@@ -51,6 +51,7 @@ final class OrcSchema {
         String fieldId = getAttribute(type, "iceberg.id");
         ParquetField.Header header = new ParquetField.Header(
                 name.toLowerCase(Locale.ROOT),
+                name,
                 fieldId.isEmpty() ? ParquetField.NO_ID : Integer.parseInt(fieldId),
                 DEFINITION_LEVEL);
         List<ParquetField> children = new ArrayList<>();

@@ -25,12 +25,13 @@ public sealed interface ParquetField {
 
     /**
      * @param name in lower case
+     * @param storedName as the file spells it
      * @param id the field ID that table formats assign, or {@link #NO_ID}
      * @param definitionLevel the lowest definition level at which the field is not null
      */
-    record Header(String name, int id, int definitionLevel) {
+    record Header(String name, String storedName, int id, int definitionLevel) {
         public Header withName(String newName) {
-            return new Header(newName, id, definitionLevel);
+            return new Header(newName, storedName, id, definitionLevel);
         }
     }
 

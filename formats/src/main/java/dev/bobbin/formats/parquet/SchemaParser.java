@@ -31,6 +31,7 @@ final class SchemaParser {
         Header createHeader(int nonNullLevel) {
             return new Header(
                     element.name.toLowerCase(Locale.ROOT),
+                    element.name,
                     element.isSetField_id() ? element.field_id : ParquetField.NO_ID,
                     nonNullLevel);
         }

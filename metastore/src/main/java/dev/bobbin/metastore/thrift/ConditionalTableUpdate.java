@@ -2,7 +2,9 @@ package dev.bobbin.metastore.thrift;
 
 import com.google.common.collect.Lists;
 import dev.bobbin.metastore.MetastoreCalls;
+import dev.bobbin.metastore.MetastoreColumn;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -28,6 +30,26 @@ public final class ConditionalTableUpdate {
 
     public Map<String, String> getParameters() {
         return table.getStringMap(ThriftModel.TABLE_PARAMETERS);
+    }
+
+    public List<MetastoreColumn> getColumns() {
+        return ThriftModel.toTable(table).storage().columns();
+    }
+
+    /** Returns this request with {@code columns} in the table's storage descriptor. */
+    public ConditionalTableUpdate withColumns(List<MetastoreColumn> columns) {
+        List<ThriftStruct> structs = columns.stream()
+                .map(column -> column.comment() == null
+                        ? ThriftStruct.of(column.name(), column.type())
+                        : ThriftStruct.of(column.name(), column.type(), column.comment()))
+                .toList();
+        return new ConditionalTableUpdate(
+                client,
+                calls,
+                table.withField(
+                        ThriftModel.TABLE_STORAGE,
+                        table.getStruct(ThriftModel.TABLE_STORAGE).withField(ThriftModel.STORAGE_COLUMNS, structs)),
+                conditionKey);
     }
 
     /** Sends a false condition with a new partition key. Every version refuses the key, so the request has no effect, and the error shows which check came first. */

@@ -15,6 +15,8 @@ import dev.bobbin.planner.statement.ChangeTargets.Target;
 import dev.bobbin.planner.syntax.SyntaxTrees;
 import dev.bobbin.spi.write.ClientKey;
 import io.trino.sql.SqlFormatter;
+import io.trino.sql.tree.CreateMaterializedView;
+import io.trino.sql.tree.CreateTable;
 import io.trino.sql.tree.CreateTableAsSelect;
 import io.trino.sql.tree.CurrentCatalog;
 import io.trino.sql.tree.CurrentSchema;
@@ -23,6 +25,7 @@ import io.trino.sql.tree.Insert;
 import io.trino.sql.tree.Merge;
 import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.RefreshMaterializedView;
+import io.trino.sql.tree.SaveMode;
 import io.trino.sql.tree.Statement;
 import io.trino.sql.tree.Table;
 import io.trino.sql.tree.TruncateTable;
@@ -31,6 +34,7 @@ import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -40,7 +44,12 @@ import org.jspecify.annotations.Nullable;
 final class IdempotentWrites {
     private static final int DIGEST_LENGTH = 32;
 
-    private record Write(QualifiedName table, String updateType) {}
+    /** @param onlyClears whether the statement replaces its target without rows, so that a write under the same key may follow it */
+    private record Write(QualifiedName table, String updateType, boolean onlyClears) {
+        Write(QualifiedName table, String updateType) {
+            this(table, updateType, false);
+        }
+    }
 
     private IdempotentWrites() {}
 
@@ -54,7 +63,7 @@ final class IdempotentWrites {
             return planner.get();
         }
         Target target = new ChangeTargets(statement, context).resolveRelation(write.table());
-        ClientKey key = new ClientKey(
+        ClientKey sessionKey = new ClientKey(
                 computeDigest(List.of(session.user(), name)),
                 computeDigest(List.of(
                         SqlFormatter.formatSql(statement),
@@ -66,10 +75,21 @@ final class IdempotentWrites {
                         context.getSource().tokens().get(),
                         listSessionNames(statement, session),
                         ZoneId.of(session.timeZone()).normalized().getId())));
-        Supplier<Optional<PlannedStatement>> earlierResult = () -> target.catalog()
-                .findClientCommit(target.getSchema(), target.getTable(), key)
+        ClientKey key = write.onlyClears()
+                ? new ClientKey(
+                        computeDigest(List.of(sessionKey.keyDigest(), sessionKey.statementDigest())),
+                        sessionKey.statementDigest(),
+                        sessionKey.contextDigest())
+                : sessionKey;
+        Function<ClientKey, Optional<Long>> findCommit =
+                candidate -> target.catalog().findClientCommit(target.getSchema(), target.getTable(), candidate);
+        // The second lookup throws if another statement has the session's key, since the retry of that one would
+        // restore no rows.
+        Supplier<Optional<PlannedStatement>> earlierResult = () -> findCommit
+                .apply(key)
+                .or(() -> write.onlyClears() ? findCommit.apply(sessionKey) : Optional.empty())
                 .map(rowCount -> new PlannedStatement.NoChange(
-                        write.updateType(), !(statement instanceof TruncateTable), rowCount));
+                        write.updateType(), !(write.onlyClears() || statement instanceof TruncateTable), rowCount));
         UnaryOperator<PlannedChange> addKey = change -> new PlannedChange(
                 target.catalog().addClientKey(change.handle(), key), change.updateType(), change.countsRows());
         return planUnlessCommitted(planner, earlierResult).map(planned -> switch (planned) {
@@ -131,6 +151,10 @@ final class IdempotentWrites {
     private static @Nullable Write findWrite(Statement statement) {
         return switch (statement) {
             case CreateTableAsSelect create -> new Write(create.getName(), "CREATE TABLE");
+            case CreateTable create
+            when create.getSaveMode() == SaveMode.REPLACE -> new Write(create.getName(), "CREATE TABLE", true);
+            case CreateMaterializedView create
+            when create.isReplace() -> new Write(create.getName(), MaterializedViewStatements.CREATE, true);
             case Insert insert -> new Write(insert.getTable().getName(), "INSERT");
             case Delete delete -> new Write(delete.getTable().getName(), "DELETE");
             case Update update -> new Write(update.getTable().getName(), "UPDATE");

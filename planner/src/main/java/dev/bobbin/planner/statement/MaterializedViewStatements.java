@@ -36,7 +36,7 @@ import java.util.Optional;
 /** Plans CREATE, REFRESH, ALTER and DROP of a materialized view. */
 final class MaterializedViewStatements {
     static final String REFRESH = "REFRESH MATERIALIZED VIEW";
-    private static final String CREATE = "CREATE MATERIALIZED VIEW";
+    static final String CREATE = "CREATE MATERIALIZED VIEW";
     private static final String DROP = "DROP MATERIALIZED VIEW";
     private static final String RENAME = "RENAME MATERIALIZED VIEW";
 

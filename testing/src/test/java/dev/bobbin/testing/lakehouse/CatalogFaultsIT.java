@@ -178,6 +178,44 @@ class CatalogFaultsIT {
     }
 
     @Test
+    void aRestoreChangesOnlyTheDatabaseSchemaOfItsCatalog(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        Path location = Files.createDirectory(directory.resolve("staging"));
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement();
+                LocalQueryRunner production = createRunner(database, "public", directory);
+                LocalQueryRunner staging = createRunner(database, "staging", location)) {
+            Session session = Session.of("test", "lake", "s", 0);
+            statement.execute("CREATE SCHEMA staging");
+            for (LocalQueryRunner runner : List.of(production, staging)) {
+                runner.execute("CREATE SCHEMA s", session);
+                runner.execute("CREATE TABLE t (x integer)", session);
+            }
+            staging.execute("INSERT INTO t VALUES 1", session);
+            var _ = IcebergConnector.createBackup(
+                            Configuration.of(Map.of(
+                                    "catalog.lake.type",
+                                    "iceberg-jdbc",
+                                    "catalog.lake.uri",
+                                    database.getUrl() + "?currentSchema=staging",
+                                    "catalog.lake.jdbc.user",
+                                    "bobbin",
+                                    "catalog.lake.location",
+                                    location.toString())),
+                            "lake")
+                    .copyTo(directory.resolve("backup"));
+
+            for (String damage : List.of("DELETE FROM staging.iceberg_tables", "DROP SCHEMA staging CASCADE")) {
+                statement.execute(damage);
+                statement.execute(Files.readString(directory.resolve("backup/catalog-rows.sql")));
+                assertThat(staging.execute("TABLE t", session).rows()).hasSize(1);
+                assertThat(production.execute("TABLE t", session).rows()).isEmpty();
+            }
+        }
+    }
+
+    @Test
     void onlyTheOriginalOfACopiedDatabaseDeletesFiles(@TempDir Path directory, @TempDir Path databaseDirectory)
             throws Exception {
         try (PostgresServer database = new PostgresServer(databaseDirectory);

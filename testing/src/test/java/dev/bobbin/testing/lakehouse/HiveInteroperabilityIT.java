@@ -302,6 +302,10 @@ class HiveInteroperabilityIT {
         query("INSERT INTO writable VALUES (4, 'a')");
         responses.add(delayed.join().get());
         assertThat(query("TABLE writable")).isEqualTo(query("VALUES (4, 'a')"));
+
+        // The metastore compares types by position, and would refuse the other writers' commits after this change.
+        query("ALTER TABLE writable ADD COLUMN day date");
+        assertThatThrownBy(() -> query("ALTER TABLE writable DROP COLUMN name")).hasMessageContaining("incompatible");
         assertThat(responses)
                 .map(response -> response.fields().isEmpty())
                 .containsExactly(false, true, true, false, false);

@@ -2,6 +2,7 @@ package dev.bobbin.testing.lakehouse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
@@ -268,9 +269,9 @@ class SparkInteroperabilityIT {
         }
     }
 
-    /** In the table {@code unrecorded}, no schema, manifest or metadata file shows that the name {@code a} had another column. */
+    /** In the table {@code unrecorded}, only the metrics in the manifest show that the name {@code a} had another column. */
     @Test
-    void readsImportsAsSparkDoesOnceNothingRecordsAReusedName() throws Exception {
+    void refusesImportedColumnsWhoseMetricsShowAReusedName() throws Exception {
         List<String> statements = new ArrayList<>(List.of(formatExport("source", "SELECT 1 AS id, 'imported' AS a")));
         for (String table : List.of("recorded", "unrecorded")) {
             statements.addAll("""
@@ -286,10 +287,13 @@ class SparkInteroperabilityIT {
                     .lines()
                     .toList());
         }
-        statements.add(formatExport("unrecorded", "SELECT * FROM lake.s.unrecorded"));
         runSpark(statements);
 
-        assertExported("unrecorded", "TABLE unrecorded");
+        for (String column : List.of("a", "d")) {
+            assertThatThrownBy(() -> query("SELECT %s FROM unrecorded".formatted(column)))
+                    .hasMessageContaining("is ambiguous");
+        }
+        assertThat(query("SELECT id FROM unrecorded ORDER BY id")).isEqualTo(query("VALUES 1, 2"));
         assertThat(query("TABLE recorded"))
                 .containsExactlyInAnyOrderElementsOf(query("VALUES (1, 'imported', NULL), (2, 'd', 'a')"));
     }

@@ -2,6 +2,8 @@ package dev.bobbin.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.filesystem.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +11,10 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -198,6 +204,60 @@ class IcebergStatementsTest {
                     "INVALID_TABLE_PROPERTY",
                     "The location");
         }
+    }
+
+    @Test
+    void aReplacementNeverChangesTheValuesOfABranch() {
+        sql.execute("CREATE TABLE t (id, amount) AS VALUES (1, 10)");
+        sql.execute("CREATE BRANCH audit IN TABLE t");
+        sql.execute("ALTER TABLE t EXECUTE create_tag('old')");
+        sql.execute("CREATE OR REPLACE TABLE t (id integer, amount bigint)");
+        sql.assertRows("SELECT amount FROM t FOR VERSION AS OF 'audit'", "VALUES BIGINT '10'");
+
+        for (String column : List.of("amount varchar", "amount bigint NOT NULL")) {
+            sql.assertFails(
+                    "CREATE OR REPLACE TABLE t (id integer, %s)".formatted(column), "NOT_SUPPORTED", "branch 'audit'");
+        }
+        sql.execute("DROP BRANCH audit IN TABLE t");
+        sql.execute("CREATE OR REPLACE TABLE t (id integer, amount varchar)");
+        sql.assertFails("CREATE BRANCH audit IN TABLE t FROM old", "NOT_SUPPORTED", "column 'amount'");
+        sql.assertRows("SELECT amount FROM t FOR VERSION AS OF 'old'", "VALUES 10");
+    }
+
+    @Test
+    void aFastForwardNeverUndoesARollback() {
+        createTable(2);
+        String start = getSnapshotId();
+        sql.execute("INSERT INTO t VALUES (-1, 'a')");
+        sql.execute("CREATE BRANCH audit IN TABLE t");
+        sql.execute("INSERT INTO t@audit VALUES (4, 'a')");
+        sql.execute("ALTER TABLE t EXECUTE rollback_to_snapshot(%s)".formatted(start));
+        sql.assertFails(
+                "ALTER BRANCH main IN TABLE t FAST FORWARD TO audit", "GENERIC_USER_ERROR", "a rollback has removed");
+    }
+
+    @Test
+    void listsNoRowThatAnotherEngineHasOnlyCopied() throws IOException {
+        sql.execute("CREATE TABLE t (id, tags) AS VALUES (1, ARRAY['a']), (1, ARRAY['a']), (2, NULL), (3, ARRAY[])");
+        sql.execute("CREATE TABLE copy (id, tags) AS VALUES (1, ARRAY['a']), (2, NULL), (3, ARRAY['b'])");
+        String start = getSnapshotId();
+        try (JdbcCatalog other = new JdbcCatalog(_ -> new StorageFileIo(new LocalStorage()), null, false)) {
+            other.initialize(
+                    "lake", Map.of("uri", "jdbc:sqlite:" + root.resolve("catalog.db"), "warehouse", root.toString()));
+            OverwriteFiles overwrite = other.loadTable(TableIdentifier.of("s", "t"))
+                    .newOverwrite()
+                    .overwriteByRowFilter(Expressions.alwaysTrue());
+            try (var tasks =
+                    other.loadTable(TableIdentifier.of("s", "copy")).newScan().planFiles()) {
+                tasks.forEach(task -> overwrite.addFile(task.file()));
+            }
+            overwrite.commit();
+        }
+        sql.execute("INSERT INTO t VALUES (1, ARRAY['a'])");
+        sql.assertRows(
+                "SELECT id, tags, _change_type, _change_ordinal FROM TABLE(system.table_changes('s', 't', %s, %s))"
+                        .formatted(start, getSnapshotId()),
+                "VALUES (1, ARRAY['a'], 'delete', 0), (3, ARRAY[], 'delete', 0), (3, ARRAY['b'], 'insert', 0), (1, ARRAY['a'], 'insert', 1)");
     }
 
     private void createTable(int formatVersion) {

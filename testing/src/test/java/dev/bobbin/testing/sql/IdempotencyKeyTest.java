@@ -51,6 +51,28 @@ class IdempotencyKeyTest {
         engine.close();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedScriptWithAReplacementKeepsItsRows(boolean isView) {
+        List<String> script = isView
+                ? List.of(
+                        "CREATE OR REPLACE MATERIALIZED VIEW loaded WHEN STALE FAIL AS TABLE orders",
+                        "REFRESH MATERIALIZED VIEW loaded")
+                : List.of("CREATE OR REPLACE TABLE loaded (id integer)", "INSERT INTO loaded TABLE orders");
+        for (int run = 0; run < 2; run++) {
+            script.forEach(
+                    sql -> assertThat(executeWithKey(sql, "north", "UTC")).isNull());
+            assertThat(engine.execute("TABLE loaded").rows()).hasSize(1);
+        }
+    }
+
+    @Test
+    void replacementOfATableThatHasTheKeyIsRefused() {
+        assertThat(executeWithKey(INSERT, "north", "UTC")).isNull();
+        assertThat(executeWithKey("CREATE OR REPLACE TABLE target (id integer)", "north", "UTC"))
+                .isEqualTo(REUSED);
+    }
+
     @Test
     void statementThatResolvesDifferentlyIsRefused() {
         assertThat(executeWithKey(INSERT, "north", "UTC")).isNull();

@@ -10,6 +10,7 @@ import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.formats.parquet.ColumnBinding;
+import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.table.ColumnarFile;
 import dev.bobbin.spi.io.ParallelLoader;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
@@ -37,15 +39,23 @@ import org.jspecify.annotations.Nullable;
  * @param partition one value for each field of the partition spec
  */
 public record ExternalFile(FileEntry entry, List<Value> partition) {
-    /** Reads the footers of {@code files} in parallel. */
-    public static List<DataFile> describeFiles(FileStorage storage, List<ExternalFile> files, TableMetadata table) {
+    /** Reads the footers of {@code files} in parallel, and passes the schema of each to {@code schemaSink} on any thread. */
+    public static List<DataFile> describeFiles(
+            FileStorage storage,
+            List<ExternalFile> files,
+            TableMetadata table,
+            Consumer<ParquetField.Struct> schemaSink) {
         MetricsConfig config = MetricsConfig.from(table.properties(), table.schema(), table.sortOrder());
         return files.isEmpty()
                 ? List.of()
                 : ParallelLoader.loadCancellably(
                         files,
                         ColumnarFile.getFooterConcurrency(files.getFirst().entry.location()),
-                        file -> file.toDataFile(FooterCache.readFooter(storage, file.entry), table, config));
+                        file -> {
+                            ParquetFooter footer = FooterCache.readFooter(storage, file.entry);
+                            schemaSink.accept(footer.schema());
+                            return file.toDataFile(footer, table, config);
+                        });
     }
 
     private DataFile toDataFile(ParquetFooter footer, TableMetadata table, MetricsConfig config) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.mapping.NameMapping;
@@ -28,6 +29,13 @@ record FileValidator(TableMetadata table, NameMapping mapping, List<Column> sour
     ExternalFile validateFile() {
         ColumnarFile.checkDistinctOffsets(file.entry(), file.footer());
         checkFields(file.footer().schema(), table.schema().asStruct(), false);
+        checkCondition(
+                streamTableFields(file.footer().schema(), table.schema().asStruct())
+                                .map(field -> field.header().id() == ParquetField.NO_ID)
+                                .distinct()
+                                .count()
+                        <= 1,
+                "only some of its fields have IDs, and other engines would read the others as NULL");
         Map<String, ColumnBinding> bindings = Maps.uniqueIndex(
                 file.bindColumns(sourceColumns), binding -> binding.column().name());
         Map<Integer, Value> constants = new HashMap<>();
@@ -53,6 +61,21 @@ record FileValidator(TableMetadata table, NameMapping mapping, List<Column> sour
                 table.spec().fields().stream()
                         .map(field -> getPartitionValue(field, constants))
                         .toList());
+    }
+
+    /** Returns the fields of {@code stored} that {@code type} has too, and those of nested rows. */
+    private static Stream<ParquetField> streamTableFields(ParquetField.Struct stored, Types.StructType type) {
+        return stored.fields().stream().flatMap(child -> {
+            Types.NestedField field = type.caseInsensitiveField(child.header().name());
+            if (field == null) {
+                return Stream.empty();
+            }
+            return child instanceof ParquetField.Struct struct && field.type().isStructType()
+                    ? Stream.concat(
+                            Stream.of(child),
+                            streamTableFields(struct, field.type().asStructType()))
+                    : Stream.of(child);
+        });
     }
 
     private Value getPartitionValue(PartitionField field, Map<Integer, Value> constants) {

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.deletion.ProtectedFiles;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -43,24 +45,39 @@ public record CatalogBackup(
      */
     public record Summary(int relationCount, int fileCount, long externalFileCount, List<String> problems) {}
 
-    /** Creates {@code target} by a rename, so that it exists only if it is complete. */
+    /**
+     * Creates {@code target} by a rename, so that it exists only if it is complete. An operator may take the run for a dead one, delete
+     * its files and start another, so each run has a subdirectory of its own and checks it at the end.
+     */
     public Summary copyTo(Path target) throws IOException {
         if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
             throw new FileAlreadyExistsException(target.toString());
         }
         Path partial = Files.createDirectory(target.resolveSibling(target.getFileName() + ".partial"));
+        Path directory = partial.resolve(UUID.randomUUID().toString());
         try {
-            Summary summary = copyCatalog(partial);
-            syncTree(partial);
-            Files.move(partial, target);
+            Path marker = Files.createFile(Files.createDirectory(directory).resolve("running-backup"));
+            Set<Path> files = new HashSet<>(Set.of(marker));
+            Summary summary = copyCatalog(directory, files);
+            syncTree(directory);
+            if (!files.stream().allMatch(Files::exists)) {
+                throw new BobbinException(
+                        ConnectorErrorCode.FILE_MISSING,
+                        "Files were deleted from %s during the backup; run it again".formatted(partial));
+            }
+            Files.delete(marker);
+            Files.move(directory, target);
             FileSync.sync(target.resolve(".."));
             return summary;
         } finally {
-            storage.cleanDirectory(partial.toString(), Set.of());
+            storage.cleanDirectory(directory.toString(), Set.of());
+            // This fails if another run uses the directory.
+            var _ = partial.toFile().delete();
         }
     }
 
-    private Summary copyCatalog(Path directory) throws IOException {
+    /** @param keptFiles the files that {@code directory} must have, to which the copies are added */
+    private Summary copyCatalog(Path directory, Set<Path> keptFiles) throws IOException {
         RelationCopier copier = new RelationCopier(storage, warehouse, directory);
         Map<String, RelationCopier.Result> results = new HashMap<>();
         Set<String> earlierProblems = new HashSet<>();
@@ -81,7 +98,11 @@ public record CatalogBackup(
             // No statement deletes a file that the catalog refers to, so a problem from before the checkpoint is
             // damage.
             if (!earlierProblems.addAll(problems)) {
-                return finishCopy(checkpoint, results, directory);
+                // A list is written before the commit that needs it, so this listing has all those of the checkpoint.
+                if (warehouse.root() != null) {
+                    copier.copyFiles(new ProtectedFiles(storage, warehouse.getRoot()).listFiles(), keptFiles, _ -> {});
+                }
+                return finishCopy(checkpoint, results, directory, keptFiles);
             }
             results.keySet()
                     .retainAll(checkpoint.pointers().stream()
@@ -94,7 +115,8 @@ public record CatalogBackup(
                         .formatted(calls.catalog(), MAX_ROUND_COUNT));
     }
 
-    private Summary finishCopy(Checkpoint checkpoint, Map<String, RelationCopier.Result> results, Path directory)
+    private Summary finishCopy(
+            Checkpoint checkpoint, Map<String, RelationCopier.Result> results, Path directory, Set<Path> keptFiles)
             throws IOException {
         Set<Path> files = new HashSet<>();
         Set<String> problems = new TreeSet<>();
@@ -103,9 +125,10 @@ public record CatalogBackup(
             files.addAll(result.copies());
             result.problems().forEach(problem -> problems.add(pointer.name() + ": " + problem));
         }
+        keptFiles.addAll(files);
         // The files of earlier rounds may hold rows that have been erased since.
         storage.cleanDirectory(
-                directory.toString(), files.stream().map(Path::toString).collect(Collectors.toSet()));
+                directory.toString(), keptFiles.stream().map(Path::toString).collect(Collectors.toSet()));
         checkpoint.writer().accept(Files.createDirectories(directory));
         identity.copyIdFile(directory);
         warehouse.recordOrigin(directory);

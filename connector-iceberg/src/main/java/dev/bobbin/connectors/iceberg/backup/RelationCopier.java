@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -56,13 +57,10 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
     }
 
     private void copyTable(TableMetadata table, FileIO io, Result result) {
-        TableFiles files;
-        try {
-            files = TableFiles.list(table, io, false);
-        } catch (RuntimeException e) {
-            result.problems().add(describeProblem(e));
-            files = TableFiles.list(table, io, true);
-        }
+        Set<String> problems = ConcurrentHashMap.newKeySet();
+        TableFiles files =
+                TableFiles.list(table, io, (_, read) -> findProblem(read).ifPresent(problems::add));
+        result.problems().addAll(problems);
         Stream.of(files.snapshotFiles(), files.manifests(), files.contentFiles())
                 .forEach(locations -> copyFiles(locations, result.copies(), result.problems()::add));
         // No snapshot needs an earlier metadata file, and other engines may delete it.
@@ -74,7 +72,7 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
                 _ -> {});
     }
 
-    private void copyFiles(Collection<String> locations, Set<Path> copies, Consumer<String> problemSink) {
+    void copyFiles(Collection<String> locations, Set<Path> copies, Consumer<String> problemSink) {
         Map<Path, String> sources = new TreeMap<>();
         locations.forEach(location -> sources.put(getCopyPath(location), location));
         ParallelLoader.loadAll(

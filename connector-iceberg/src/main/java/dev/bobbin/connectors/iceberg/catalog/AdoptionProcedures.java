@@ -161,7 +161,7 @@ record AdoptionProcedures(WritableIcebergCatalog catalog, GarbageRecorder garbag
                                 SaveMode.FAIL,
                                 location,
                                 ownsLocation,
-                                false,
+                                null,
                                 validateFiles(source, empty)))
                 .handle();
     }

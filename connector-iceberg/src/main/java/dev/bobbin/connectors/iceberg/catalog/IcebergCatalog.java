@@ -20,6 +20,7 @@ import dev.bobbin.connectors.iceberg.scan.SnapshotDescriptor;
 import dev.bobbin.connectors.iceberg.scan.SplitReader;
 import dev.bobbin.connectors.iceberg.schema.IcebergViews;
 import dev.bobbin.connectors.iceberg.schema.MaterializedViewProperty;
+import dev.bobbin.connectors.iceberg.schema.References;
 import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -186,14 +187,13 @@ public class IcebergCatalog implements Catalog {
         if (version instanceof TableVersion.Changes range) {
             return findMetadata(new QualifiedName(schema, table))
                     .filter(metadata -> !MaterializedViewProperty.isSet(metadata))
-                    .map(metadata -> {
-                        ChangeLog changes = new ChangeLog(metadata, range, reader, calls);
-                        return new StoredTable(
-                                new TableHandle(
-                                        calls.catalog(), schema, table, RecordCodec.encode(changes.getDescriptor())),
-                                changes,
-                                session);
-                    });
+                    .map(metadata -> new ChangeLog(metadata, range, reader, calls))
+                    .filter(changes -> range.part() == TableVersion.Changes.Part.EXACT || changes.hasSnapshots())
+                    .map(changes -> new StoredTable(
+                            new TableHandle(
+                                    calls.catalog(), schema, table, RecordCodec.encode(changes.getDescriptor())),
+                            changes,
+                            session));
         }
         return findSnapshot(session, schema, table, metadata -> {
             Snapshot snapshot = findVersion(metadata, version)
@@ -201,12 +201,14 @@ public class IcebergCatalog implements Catalog {
                             StandardErrorCode.NOT_FOUND,
                             "Table %s.%s has no snapshot for %s".formatted(schema, table, version)));
             // A branch shares the table's schema. Any other version has the schema with which its snapshot was written.
-            boolean isBranch = version instanceof TableVersion.Reference(String name)
-                    && metadata.ref(name).isBranch();
+            if (version instanceof TableVersion.Reference(String name)
+                    && metadata.ref(name).isBranch()) {
+                return SnapshotDescriptor.of(metadata, new References(metadata).getBranchHead(name), metadata.schema());
+            }
             return SnapshotDescriptor.of(
                     metadata,
                     snapshot,
-                    isBranch || snapshot.schemaId() == null
+                    snapshot.schemaId() == null
                             ? metadata.schema()
                             : requireNonNull(metadata.schemasById().get(snapshot.schemaId())));
         });

@@ -197,7 +197,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
                         mode,
                         location,
                         ownsLocation,
-                        source.isPresent(),
+                        source.map(TableMetadata::currentSchemaId).orElse(null),
                         List.of()));
     }
 
@@ -458,7 +458,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
                 mode,
                 replaced == null ? List.of() : List.of(replaced));
         CreateTable change = (CreateTable) decodePayload(plan.handle()).change();
-        if (mode == SaveMode.REPLACE && !change.readsReplacedTable()) {
+        if (mode == SaveMode.REPLACE && change.readSchemaId() == null) {
             // The view was dropped since it was read, and another table may have its name.
             throw CatalogChecks.createConflictError(change.table().name());
         }

@@ -81,6 +81,16 @@ public record ChangeRows(
                 throw CatalogChecks.createRowConflictError(table.name());
             }
         }
+        if (kind != RowChange.Kind.DELETE
+                && !current.hasSameRowIds(
+                        original,
+                        Sets.intersection(
+                                deletes.written().keySet(),
+                                Sets.intersection(
+                                        original.tasks().keySet(),
+                                        current.tasks().keySet())))) {
+            throw CatalogChecks.createRowConflictError(table.name());
+        }
     }
 
     /** A matched row keeps a MERGE from inserting one, and a statement that reads its target a second time has no filter. */

@@ -1,5 +1,8 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.adoption.ExternalFile;
 import dev.bobbin.connectors.iceberg.adoption.ImportMappings;
@@ -43,10 +46,15 @@ public record CommitAttempt(
     /** Like {@link #appendFiles}, for files that no task has written. */
     CommitDecision appendExternalFiles(
             QualifiedName name, @Nullable TableMetadata base, TableMetadata start, List<ExternalFile> externalFiles) {
-        StagedTable staged = new StagedTable(name, ImportMappings.ensureMapping(start), newFiles);
+        SetMultimap<Integer, String> spellings = Multimaps.synchronizedSetMultimap(TreeMultimap.create());
         List<DataFile> dataFiles;
         try {
-            dataFiles = ExternalFile.describeFiles(garbage.storage(), externalFiles, start);
+            dataFiles = ExternalFile.describeFiles(
+                    garbage.storage(),
+                    externalFiles,
+                    start,
+                    schema -> ImportMappings.collectSpellings(
+                            schema, start.schema().asStruct(), spellings));
         } catch (BobbinException e) {
             throw e.getFailure().retryable()
                     ? e
@@ -55,6 +63,8 @@ public record CommitAttempt(
                             "The source changed during the statement: " + e.getMessage(),
                             e);
         }
+        StagedTable staged = new StagedTable(
+                name, ImportMappings.addSpellings(ImportMappings.ensureMapping(start), spellings), newFiles);
         AppendFiles append = staged.getTable().newAppend();
         dataFiles.forEach(append::appendFile);
         return staged.addSnapshot(

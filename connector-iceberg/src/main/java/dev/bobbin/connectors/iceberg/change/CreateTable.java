@@ -14,12 +14,13 @@ import dev.bobbin.spi.write.SaveMode;
 import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates or replaces a table together with its rows.
  *
  * @param ownsLocation whether no other table can have files in {@code location}
- * @param readsReplacedTable whether the rows are computed from the table that they replace
+ * @param readSchemaId the schema of the replaced table if the rows are computed from that table, and otherwise null
  * @param externalFiles the files of a table that no task writes
  */
 public record CreateTable(
@@ -30,7 +31,7 @@ public record CreateTable(
         SaveMode mode,
         String location,
         boolean ownsLocation,
-        boolean readsReplacedTable,
+        @Nullable Integer readSchemaId,
         List<ExternalFile> externalFiles)
         implements FileWrite {
     @Override
@@ -62,8 +63,13 @@ public record CreateTable(
                 || !empty.spec().compatibleWith(layout.getSpec())) {
             throw CatalogChecks.createConflictError(table.name());
         }
-        if (base != null && readsReplacedTable && !table.hasSameRows(base)) {
-            throw CatalogChecks.createRowConflictError(table.name());
+        if (base != null && readSchemaId != null) {
+            if (readSchemaId != base.currentSchemaId()) {
+                throw CatalogChecks.createConflictError(table.name());
+            }
+            if (!table.hasSameRows(base)) {
+                throw CatalogChecks.createRowConflictError(table.name());
+            }
         }
         if (base != null) {
             CatalogChecks.checkPartitionFieldNames(metastore, base, empty);

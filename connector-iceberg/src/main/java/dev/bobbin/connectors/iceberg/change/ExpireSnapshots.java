@@ -59,8 +59,7 @@ public record ExpireSnapshots(TableIdentity table, String metadataLocation, long
     /** See {@link RemovedReferences}. In a metastore without a ledger, this must precede {@link #recordGarbage}. */
     public void restoreReferences(Metastore metastore, FileStorage storage, String key) {
         FileIO io = new StorageFileIo(storage);
-        MetadataFiles.findMetadata(io, metadataLocation)
-                .ifPresent(start -> table.searchCatalog(metastore)
-                        .forEach(new RemovedReferences(metastore, io, key, start)::restoreReferences));
+        TableMetadata start = MetadataFiles.findMetadata(io, metadataLocation).orElse(null);
+        table.searchCatalog(metastore).forEach(new RemovedReferences(metastore, io, key, start)::restoreReferences);
     }
 }

@@ -10,6 +10,7 @@ import dev.bobbin.connectors.iceberg.scan.SplitReader;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -40,5 +41,16 @@ record FileStates(Map<String, FileScanTask> tasks) {
                     .forEach(line -> hasher.putString(line, UTF_8));
         });
         return hasher.hash().toString();
+    }
+
+    /**
+     * Returns whether the rows of {@code locations} have the IDs that they have in {@code original}. The first commit in format version 3
+     * assigns IDs to the existing files, whose rows a task has then read without them.
+     */
+    boolean hasSameRowIds(FileStates original, Collection<String> locations) {
+        return locations.stream()
+                .allMatch(location -> Objects.equals(
+                        getTask(location).file().firstRowId(),
+                        original.getTask(location).file().firstRowId()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.change;
 
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDeletion;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.NamedTable;
@@ -9,12 +10,15 @@ import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -23,9 +27,13 @@ import tools.jackson.databind.node.ObjectNode;
  * that no new name exists, and the server drops the references to the snapshots that it removes.
  *
  * @param key of the expiry
- * @param start the table when the expiry began
+ * @param start the table when the expiry began, or null if the server has deleted that file since
  */
-record RemovedReferences(Metastore metastore, FileIO io, String key, TableMetadata start) {
+record RemovedReferences(
+        Metastore metastore,
+        FileIO io,
+        String key,
+        @Nullable TableMetadata start) {
     private static final JsonMapper MAPPER = new JsonMapper();
 
     /** Adds the references and their snapshots to the table again, once. It throws on a conflict. */
@@ -37,6 +45,7 @@ record RemovedReferences(Metastore metastore, FileIO io, String key, TableMetada
             restored =
                     findExpiry(base).map(expiry -> addReferences(base, expiry)).orElse(base);
         }
+        restored = MetadataDeletion.finishExpiry(restored, key);
         if (restored.changes().isEmpty()) {
             return;
         }
@@ -76,12 +85,26 @@ record RemovedReferences(Metastore metastore, FileIO io, String key, TableMetada
     }
 
     /** A reference that the table had at the start was removed on purpose, for its age. */
+    private boolean wasRemovedForAge(String name, SnapshotRef reference, Expiry expiry) {
+        if (start != null) {
+            return reference.equals(start.ref(name));
+        }
+        long maxAgeMillis = Objects.requireNonNullElse(
+                reference.maxRefAgeMs(),
+                expiry.before().propertyAsLong(TableProperties.MAX_REF_AGE_MS, TableProperties.MAX_REF_AGE_MS_DEFAULT));
+        return expiry.after().lastUpdatedMillis()
+                        - expiry.before().snapshot(reference.snapshotId()).timestampMillis()
+                > maxAgeMillis;
+    }
+
     private TableMetadata addReferences(TableMetadata base, Expiry expiry) {
         TableMetadata table = base;
         for (Map.Entry<String, SnapshotRef> entry : expiry.before().refs().entrySet()) {
             String name = entry.getKey();
             SnapshotRef reference = entry.getValue();
-            if (expiry.after().ref(name) == null && base.ref(name) == null && !reference.equals(start.ref(name))) {
+            if (expiry.after().ref(name) == null
+                    && base.ref(name) == null
+                    && !wasRemovedForAge(name, reference, expiry)) {
                 TableMetadata.Builder builder = TableMetadata.buildFrom(table);
                 if (table.snapshot(reference.snapshotId()) == null) {
                     builder.addSnapshot(copySnapshot(expiry.before().snapshot(reference.snapshotId()), table));

@@ -85,16 +85,15 @@ public record RewriteFiles(
     public CommitDecision decideUpdate(CommitAttempt attempt) {
         TableMetadata base = table.getMetadata(attempt.metastore());
         PartitionSpec spec = getCompatibleSpec(base);
-        Set<String> replaced = selectFiles(
-                        SnapshotDescriptor.of(base, table.getStartSnapshot(base), layout.getSchema()),
-                        spec.specId(),
-                        filter,
-                        thresholdBytes,
-                        attempt.reader())
-                .tasks()
-                .keySet();
+        FileStates original = selectFiles(
+                SnapshotDescriptor.of(base, table.getStartSnapshot(base), layout.getSchema()),
+                spec.specId(),
+                filter,
+                thresholdBytes,
+                attempt.reader());
+        Set<String> replaced = original.tasks().keySet();
         FileStates current = FileStates.read(attempt.reader(), base, base.currentSnapshot(), Expressions.alwaysTrue());
-        if (!current.computeDigest(replaced).equals(selectionDigest)) {
+        if (!current.computeDigest(replaced).equals(selectionDigest) || !current.hasSameRowIds(original, replaced)) {
             throw CatalogChecks.createRowConflictError(table.name());
         }
         if (base.currentSnapshot() == null) {

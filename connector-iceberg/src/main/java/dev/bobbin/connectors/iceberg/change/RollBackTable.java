@@ -28,7 +28,8 @@ public record RollBackTable(TableIdentity table, long snapshotId) implements Tab
                 !isAncestor && !TypeUtil.getProjectedIds(base.schema()).containsAll(TypeUtil.getProjectedIds(written))
                         ? Optional.of("it was replaced with other columns")
                         : SnapshotSchemas.findRetypedField(written, base.schema())
-                                .or(() -> SnapshotSchemas.findNullableField(written, base.schema()));
+                                .or(() -> SnapshotSchemas.findNullableField(written, base.schema()))
+                                .or(() -> SnapshotSchemas.findReplacementConflict(base, snapshot));
         if (difference.isPresent()) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,

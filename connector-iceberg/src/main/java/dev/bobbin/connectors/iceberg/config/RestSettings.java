@@ -8,6 +8,8 @@ import dev.bobbin.connectors.iceberg.auth.OAuth2Authenticator;
 import dev.bobbin.connectors.iceberg.auth.RestAuthenticator;
 import dev.bobbin.connectors.iceberg.auth.SigV4Authenticator;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
+import dev.bobbin.connectors.iceberg.deletion.ProtectedFiles;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDeletion;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PendingRequests;
 import dev.bobbin.connectors.iceberg.metastore.RestAccess;
@@ -94,10 +96,17 @@ final class RestSettings {
     }
 
     Supplier<Metastore> createConnector(GarbageRecorder garbage) {
-        PendingRequests pendingRequests = createPendingRequests(
-                garbage.storage(), garbage.store().getWarehouse().root());
+        String root = garbage.store().getWarehouse().root();
+        PendingRequests pendingRequests = createPendingRequests(garbage.storage(), root);
+        MetadataDeletion metadataDeletion = new MetadataDeletion(
+                locations -> root != null && new ProtectedFiles(garbage.storage(), root).containsAny(locations));
         return () -> new RestMetastore(
-                config.name(), access, new StorageFileIo(garbage.storage()), pendingRequests, garbage::prepareDrop);
+                config.name(),
+                access,
+                new StorageFileIo(garbage.storage()),
+                pendingRequests,
+                garbage::prepareDrop,
+                metadataDeletion);
     }
 
     private Map<String, String> createProperties(String uri) {

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.deletion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
@@ -28,7 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param root the catalog's location
  */
-record ProtectedFiles(FileStorage storage, String root) {
+public record ProtectedFiles(FileStorage storage, String root) {
     private static final JsonMapper MAPPER = new JsonMapper();
     private static final String SUFFIX = ".json";
     private static final int MAX_FILES_PER_LIST = 10_000;
@@ -52,6 +53,20 @@ record ProtectedFiles(FileStorage storage, String root) {
         String directory = getDirectory() + "/" + key;
         storage.deleteFiles(List.copyOf(storage.listAllFiles(directory).keySet()));
         storage.deleteEmptyDirectories(directory);
+    }
+
+    /** Returns the locations of the lists themselves. */
+    public List<String> listFiles() {
+        return storage.listAllFiles(getDirectory()).keySet().stream()
+                .filter(location -> location.endsWith(SUFFIX))
+                .toList();
+    }
+
+    public boolean containsAny(List<String> locations) {
+        Set<String> normalized = Set.copyOf(Lists.transform(locations, IcebergLocations::normalize));
+        return listFiles().stream()
+                .flatMap(list -> readList(list).stream())
+                .anyMatch(file -> normalized.contains(IcebergLocations.normalize(file)));
     }
 
     /** Passes each protected file and the directory of its list. It throws if a list is unreadable. */

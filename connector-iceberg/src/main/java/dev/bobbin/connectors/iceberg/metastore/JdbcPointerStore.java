@@ -1,5 +1,8 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import static dev.bobbin.connectors.iceberg.metastore.JdbcTables.LEDGER;
+import static java.util.Objects.requireNonNull;
+
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
@@ -13,6 +16,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.ClientPool;
@@ -23,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * updates cannot share a transaction with the ledger, and its DROP and RENAME are not conditional on what was read.
  */
 public final class JdbcPointerStore implements PointerStore, AutoCloseable {
-    private static final String LEDGER = "bobbin_commits";
     private static final String BY_SCHEMA = " WHERE catalog_name = ? AND table_namespace = ?";
     private static final String BY_NAME = BY_SCHEMA + " AND table_name = ?";
     private static final String BY_POINTER = BY_NAME + " AND metadata_location = ?";
@@ -105,18 +109,45 @@ public final class JdbcPointerStore implements PointerStore, AutoCloseable {
         return queryPointers(" WHERE catalog_name = ?", catalog);
     }
 
-    /** A schema without a row exists through its tables, so the two queries need no common transaction. */
+    /** The ledger must be of the same moment as the pointers, since a statement in its commit resumes after a restore. */
     @Override
     public Checkpoint createCheckpoint() {
-        List<Pointer> pointers = listAllPointers();
-        JdbcRestoreScript script = new JdbcRestoreScript(
-                catalog,
-                supportsViews(),
-                pointers,
-                database.queryRows(
-                        "SELECT namespace, property_key, property_value FROM iceberg_namespace_properties WHERE catalog_name = ?",
-                        catalog));
-        return new Checkpoint(pointers, script::write);
+        AtomicReference<JdbcRestoreScript> script = new AtomicReference<>();
+        var _ = database.runTransaction(connection -> {
+            if (database.isPostgres()) {
+                JdbcDatabase.executeUpdate(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+            }
+            script.set(new JdbcRestoreScript(
+                    catalog,
+                    tables.hasTypeColumn(connection),
+                    queryPointers(connection, " WHERE catalog_name = ?", catalog),
+                    JdbcDatabase.queryRows(
+                            connection,
+                            "SELECT namespace, property_key, property_value FROM iceberg_namespace_properties WHERE catalog_name = ?",
+                            catalog),
+                    queryOutcomes(connection),
+                    tables.findDatabaseSchemas(connection)));
+            return false;
+        });
+        JdbcRestoreScript result = requireNonNull(script.get());
+        return new Checkpoint(result.pointers(), result::write);
+    }
+
+    private Map<String, String> queryOutcomes(Connection connection) throws SQLException {
+        Map<String, String> outcomes = new TreeMap<>();
+        if (database.hasColumn(connection, LEDGER, "outcome")) {
+            String prefix = JdbcRestoreScript.getOverridePrefix(catalog);
+            for (List<String> row :
+                    JdbcDatabase.queryRows(connection, "SELECT idempotency_key, outcome FROM bobbin_commits")) {
+                String key = row.getFirst();
+                if (key.startsWith(prefix)) {
+                    outcomes.put(key.substring(prefix.length()), row.getLast());
+                } else if (!key.startsWith(JdbcRestoreScript.OVERRIDE_PREFIX)) {
+                    outcomes.putIfAbsent(key, row.getLast());
+                }
+            }
+        }
+        return outcomes;
     }
 
     @Override
@@ -148,7 +179,12 @@ public final class JdbcPointerStore implements PointerStore, AutoCloseable {
     @Override
     public Optional<ChangeOutcome> findOutcome(String key) {
         createLedger();
-        return database.queryRows("SELECT outcome FROM bobbin_commits WHERE idempotency_key = ?", key).stream()
+        return database
+                .queryRows(
+                        "SELECT outcome FROM bobbin_commits WHERE idempotency_key IN (?, ?) ORDER BY length(idempotency_key) DESC",
+                        key,
+                        JdbcRestoreScript.getOverridePrefix(catalog) + key)
+                .stream()
                 .map(row ->
                         LedgerFormat.decode(row.getFirst(), ChangeOutcome.class, "Row %s of %s".formatted(key, LEDGER)))
                 .findFirst();
@@ -157,10 +193,8 @@ public final class JdbcPointerStore implements PointerStore, AutoCloseable {
     /** The first write creates the ledger, so that a reader needs no right to create tables. */
     private void createLedger() {
         if (!ledgerExists && !database.hasColumn(LEDGER, "outcome")) {
-            var _ = database.runAction(connection -> JdbcDatabase.executeUpdate(
-                    connection,
-                    "CREATE TABLE IF NOT EXISTS bobbin_commits (idempotency_key VARCHAR(255) PRIMARY KEY,"
-                            + " outcome TEXT NOT NULL, committed_at TIMESTAMP NOT NULL DEFAULT CURRENT_TIMESTAMP)"));
+            var _ = database.runAction(
+                    connection -> JdbcDatabase.executeUpdate(connection, JdbcTables.LEDGER_DEFINITION));
         }
         ledgerExists = true;
     }

@@ -2,6 +2,9 @@ package dev.bobbin.connectors.iceberg.metastore;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.iceberg.jdbc.UncheckedSQLException;
 
@@ -9,6 +12,10 @@ import org.apache.iceberg.jdbc.UncheckedSQLException;
 final class JdbcTables {
     static final String POINTERS = "iceberg_tables";
     static final String SCHEMAS = "iceberg_namespace_properties";
+    static final String LEDGER = "bobbin_commits";
+    static final String LEDGER_DEFINITION =
+            "CREATE TABLE IF NOT EXISTS bobbin_commits (idempotency_key VARCHAR(255) PRIMARY KEY,"
+                    + " outcome TEXT NOT NULL, committed_at TIMESTAMP NOT NULL DEFAULT CURRENT_TIMESTAMP)";
     static final String SCHEMAS_DEFINITION = """
         CREATE TABLE IF NOT EXISTS iceberg_namespace_properties (catalog_name VARCHAR(255) NOT NULL, namespace VARCHAR(255) NOT NULL,
           property_key VARCHAR(255), property_value VARCHAR(1000), PRIMARY KEY (catalog_name, namespace, property_key))""";
@@ -76,5 +83,19 @@ final class JdbcTables {
             typeColumnExists = true;
         }
         return typeColumnExists;
+    }
+
+    /** Returns the PostgreSQL schema in which statements find or would create each table. */
+    Map<String, String> findDatabaseSchemas(Connection connection) throws SQLException {
+        Map<String, String> schemas = new HashMap<>();
+        for (String table : database.isPostgres() ? List.of(POINTERS, SCHEMAS, LEDGER) : List.<String>of()) {
+            String sql =
+                    "SELECT coalesce((SELECT nspname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace"
+                            + " WHERE pg_class.oid = to_regclass(?)), current_schema())";
+            schemas.put(
+                    table,
+                    JdbcDatabase.queryRows(connection, sql, table).getFirst().getFirst());
+        }
+        return schemas;
     }
 }

@@ -135,12 +135,19 @@ final class RestClientInterceptor extends AbstractInvocationHandler {
 
     /**
      * The last column ID never decreases, so raising it fails every request that is still in flight. The server drops the
-     * references to a removed snapshot, so a removal requires that none has moved.
+     * references to a removed snapshot, so a removal requires that none has moved. A new snapshot was decided for the current schema
+     * and partition spec, and a rename changes no column ID.
      */
     private static UpdateTableRequest addRequirements(UpdateTableRequest request, TableMetadata base) {
         List<UpdateRequirement> requirements = new ArrayList<>(request.requirements());
         if (requirements.stream().noneMatch(UpdateRequirement.AssertLastAssignedFieldId.class::isInstance)) {
             requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(base.lastColumnId()));
+        }
+        if (request.updates().stream().anyMatch(MetadataUpdate.AddSnapshot.class::isInstance)) {
+            requirements.removeIf(requirement -> requirement instanceof UpdateRequirement.AssertCurrentSchemaID
+                    || requirement instanceof UpdateRequirement.AssertDefaultSpecID);
+            requirements.add(new UpdateRequirement.AssertCurrentSchemaID(base.currentSchemaId()));
+            requirements.add(new UpdateRequirement.AssertDefaultSpecID(base.defaultSpecId()));
         }
         if (request.updates().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)) {
             base.refs()

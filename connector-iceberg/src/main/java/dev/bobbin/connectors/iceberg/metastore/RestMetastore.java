@@ -64,9 +64,16 @@ public final class RestMetastore implements Metastore {
 
     private final PendingRequests pendingRequests;
     private final DropListener dropListener;
+    private final MetadataDeletion metadataDeletion;
 
     public RestMetastore(
-            String name, RestAccess access, FileIO files, PendingRequests pendingRequests, DropListener dropListener) {
+            String name,
+            RestAccess access,
+            FileIO files,
+            PendingRequests pendingRequests,
+            DropListener dropListener,
+            MetadataDeletion metadataDeletion) {
+        this.metadataDeletion = metadataDeletion;
         this.pendingRequests = pendingRequests;
         this.dropListener = dropListener;
         Map<String, String> properties = access.properties();
@@ -223,6 +230,15 @@ public final class RestMetastore implements Metastore {
 
     @Override
     public Swap prepareSwap(String key, Update update, ChangeOutcome outcome, FileIO newFiles) {
+        return prepareSwap(
+                key,
+                update instanceof Update.PutTable(QualifiedName name, TableMetadata base, TableMetadata updated)
+                                && base != null
+                        ? new Update.PutTable(name, base, metadataDeletion.adjustProperties(key, base, updated))
+                        : update);
+    }
+
+    private Swap prepareSwap(String key, Update update) {
         if (update instanceof Update.Move move) {
             RestMove requests = new RestMove(
                     this, key, move.base().kind(), move.base().name(), move.uuid(), move.newName(), move.keepsFiles());

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.ContentFile;
@@ -28,17 +29,25 @@ public record TableFiles(
         TableMetadata table, Set<String> contentFiles, Set<String> manifests, Set<String> snapshotFiles) {
     /** @param skipsMissingFiles whether a missing manifest or manifest list is taken to be empty, as after an interrupted deletion */
     public static TableFiles list(TableMetadata table, FileIO io, boolean skipsMissingFiles) {
-        Predicate<String> isRead =
-                location -> !skipsMissingFiles || io.newInputFile(location).exists();
-        List<ManifestFile> manifests = listManifests(table, io, isRead);
+        return list(
+                table,
+                io,
+                readIf(location ->
+                        !skipsMissingFiles || io.newInputFile(location).exists()));
+    }
+
+    /** @param reader receives the location of each manifest list and manifest and the action that reads it, on any thread */
+    public static TableFiles list(TableMetadata table, FileIO io, BiConsumer<String, Runnable> reader) {
+        List<ManifestFile> manifests = readManifestLists(table, io, reader);
         Set<String> snapshotFiles = table.snapshots().stream()
                 .map(Snapshot::manifestListLocation)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toCollection(HashSet::new));
         Set<String> contentFiles = ConcurrentHashMap.newKeySet();
-        var _ = ParallelLoader.loadAll(
-                manifests,
-                manifest -> isRead.test(manifest.path()) && contentFiles.addAll(readLocations(table, manifest, io)));
+        var _ = ParallelLoader.loadAll(manifests, manifest -> {
+            reader.accept(manifest.path(), () -> contentFiles.addAll(readLocations(table, manifest, io)));
+            return manifest;
+        });
         table.statisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
         table.partitionStatisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
         return new TableFiles(
@@ -50,14 +59,29 @@ public record TableFiles(
 
     /** Returns the manifests of all snapshots, except those in the manifest lists that {@code isRead} rejects. */
     public static List<ManifestFile> listManifests(TableMetadata table, FileIO io, Predicate<String> isRead) {
+        return readManifestLists(table, io, readIf(isRead));
+    }
+
+    private static BiConsumer<String, Runnable> readIf(Predicate<String> isRead) {
+        return (location, read) -> {
+            if (isRead.test(location)) {
+                read.run();
+            }
+        };
+    }
+
+    private static List<ManifestFile> readManifestLists(
+            TableMetadata table, FileIO io, BiConsumer<String, Runnable> reader) {
         Map<String, ManifestFile> manifests = new ConcurrentHashMap<>();
         var _ = ParallelLoader.loadAll(table.snapshots(), snapshot -> {
-            String list = snapshot.manifestListLocation();
-            if (list == null || isRead.test(list)) {
-                // A snapshot keeps the manifests that it has read, and the table's own objects are cached.
-                SnapshotParser.fromJson(SnapshotParser.toJson(snapshot))
-                        .allManifests(io)
-                        .forEach(manifest -> manifests.put(manifest.path(), manifest));
+            // A snapshot keeps the manifests that it has read, and the table's own objects are cached.
+            Runnable read = () -> SnapshotParser.fromJson(SnapshotParser.toJson(snapshot))
+                    .allManifests(io)
+                    .forEach(manifest -> manifests.put(manifest.path(), manifest));
+            if (snapshot.manifestListLocation() == null) {
+                read.run();
+            } else {
+                reader.accept(snapshot.manifestListLocation(), read);
             }
             return snapshot;
         });

@@ -93,9 +93,14 @@ public final class WritableHiveMetastore extends ReadOnlyHiveMetastore {
                 UUID.randomUUID());
         TableMetadataParser.write(put.updated(), newFiles.newOutputFile(location));
         parameters.put(LOCATION_PARAMETER, location);
+        // The other writers send their columns with each commit, and the metastore compares them with its copy.
+        ConditionalTableUpdate complete = HiveColumns.findChangedColumns(
+                        request.getColumns(), base.schema(), put.updated().schema())
+                .map(request::withColumns)
+                .orElse(request);
         return _ -> {
             try {
-                return request.replaceParameters(base.metadataFileLocation(), parameters)
+                return complete.replaceParameters(base.metadataFileLocation(), parameters)
                         ? Swap.Status.APPLIED
                         : Swap.Status.CONFLICT;
             } catch (UnsupportedOperationException e) {

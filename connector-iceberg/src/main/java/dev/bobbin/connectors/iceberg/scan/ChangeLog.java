@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.serialization.RecordCodec;
@@ -23,6 +24,7 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.TableVersion;
+import dev.bobbin.spi.TableVersion.Changes.Part;
 import dev.bobbin.spi.io.PlanningSlot;
 import dev.bobbin.spi.split.ListedSplit;
 import dev.bobbin.spi.split.SplitSource;
@@ -67,6 +69,7 @@ public final class ChangeLog implements TableContents {
     private final TableMetadata table;
     private final SplitReader reader;
     private final List<Snapshot> snapshots;
+    private final Part part;
     private final Schema schema;
     private final SnapshotDescriptor descriptor;
     private final Supplier<List<Split>> splits;
@@ -74,6 +77,7 @@ public final class ChangeLog implements TableContents {
     public ChangeLog(TableMetadata table, TableVersion.Changes range, SplitReader reader, CatalogCalls calls) {
         this.table = table;
         this.reader = reader;
+        part = range.part();
         Snapshot end = table.snapshot(range.endId());
         if (end == null || !SnapshotUtil.isAncestorOf(range.endId(), range.startId(), table::snapshot)) {
             throw new BobbinException(
@@ -101,7 +105,7 @@ public final class ChangeLog implements TableContents {
                         FIRST_FIELD_ID + index,
                         CHANGE_COLUMNS.get(index).name(),
                         types.get(index),
-                        "After snapshot " + range.startId()))
+                        part + " after snapshot " + range.startId()))
                 .toList();
         descriptor = SnapshotDescriptor.of(table, end, TypeUtil.join(schema, new Schema(fields)));
         splits = Suppliers.memoize(
@@ -110,6 +114,17 @@ public final class ChangeLog implements TableContents {
 
     public SnapshotDescriptor getDescriptor() {
         return descriptor;
+    }
+
+    public boolean hasSnapshots() {
+        return snapshots.stream().anyMatch(this::isInPart);
+    }
+
+    /** Other engines can change a row by copying the other rows of its file. Bobbin never does. */
+    private boolean isInPart(Snapshot snapshot) {
+        boolean mayCopyRows = DataOperations.OVERWRITE.equals(snapshot.operation())
+                && !snapshot.summary().containsKey(Metastore.KEY_PROPERTY);
+        return mayCopyRows != (part == Part.EXACT);
     }
 
     @Override
@@ -152,6 +167,9 @@ public final class ChangeLog implements TableContents {
         List<Split> planned = new ArrayList<>();
         for (int ordinal = 0; ordinal < snapshots.size(); ordinal++) {
             Snapshot snapshot = snapshots.get(ordinal);
+            if (!isInPart(snapshot)) {
+                continue;
+            }
             ManifestScanner parent =
                     reader.createScanner(SnapshotDescriptor.of(table, table.snapshot(snapshot.parentId()), schema));
             ManifestScanner child = reader.createScanner(SnapshotDescriptor.of(table, snapshot, schema));
@@ -159,8 +177,12 @@ public final class ChangeLog implements TableContents {
                     || !(parent.hasDeleteManifests() || child.hasDeleteManifests());
             Version before = readVersion(parent, hasSameDeletes ? child : null);
             Version after = readVersion(child, hasSameDeletes ? parent : null);
-            addDifference(before, after, createConstants("delete", snapshot, ordinal), planned);
-            addDifference(after, before, createConstants("insert", snapshot, ordinal), planned);
+            if (part != Part.ADDED) {
+                addDifference(before, after, createConstants("delete", snapshot, ordinal), planned);
+            }
+            if (part != Part.REMOVED) {
+                addDifference(after, before, createConstants("insert", snapshot, ordinal), planned);
+            }
             checkFileCount(planned.size());
         }
         return planned;

@@ -318,7 +318,7 @@ public final class ManifestScanner {
     }
 
     SortedMap<Integer, Long> sumFieldSizes(DataFile file) {
-        return descriptor.reusedNames().sumFieldSizes(file);
+        return descriptor.reusedNames().sumFieldSizes(file, descriptor.hasRemovedSchemas() && mayBeImported(file));
     }
 
     private Set<String> getColumnsWithUnreliableMetrics(Set<Integer> mismatchedIds) {

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.scan;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import dev.bobbin.connectors.iceberg.ImportedName;
 import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.ParquetFooter;
@@ -84,19 +85,18 @@ record MappingSelector(
     private Conflicts countConflicts(MappedFields mapping) {
         ListMultimap<Integer, ParquetField> columns = FieldBinder.indexColumns(footer.schema(), mapping);
         Set<Integer> unmeasuredIds = new HashSet<>(columns.keySet());
-        unmeasuredIds.retainAll(
-                split.fieldSizes().isEmpty()
-                        ? Set.<Integer>of()
-                        : snapshot.reusedNames().collectFieldIds());
+        Set<Integer> reusedIds = snapshot.reusedNames().collectFieldIds();
+        Map<Integer, Long> fieldSizes = Maps.filterKeys(split.fieldSizes(), reusedIds::contains);
+        unmeasuredIds.retainAll(fieldSizes.isEmpty() ? Set.<Integer>of() : reusedIds);
         int missingFieldCount = 0;
         int sizeMismatchCount = 0;
-        for (Map.Entry<Integer, Long> metric : split.fieldSizes().entrySet()) {
+        for (Map.Entry<Integer, Long> metric : fieldSizes.entrySet()) {
             Set<Integer> measuredIds =
                     snapshot.nameHistory().findMeasuredFieldIds(metric.getKey(), split.sequenceNumber());
             unmeasuredIds.removeAll(measuredIds);
             List<Long> sizes = measuredIds.stream()
                     .flatMap(id -> columns.get(id).stream())
-                    .map(this::sumSizeBytes)
+                    .map(column -> sumSizeBytes(footer, column))
                     .toList();
             missingFieldCount += sizes.isEmpty() ? 1 : 0;
             sizeMismatchCount += sizes.contains(metric.getValue()) ? 0 : 1;
@@ -105,7 +105,7 @@ record MappingSelector(
                 missingFieldCount, columns.size() - columns.keySet().size(), sizeMismatchCount, unmeasuredIds.size());
     }
 
-    private long sumSizeBytes(ParquetField column) {
+    static long sumSizeBytes(ParquetFooter footer, ParquetField column) {
         return footer.rowGroups().stream()
                 .flatMap(group -> column.getLeafIndexes().mapToObj(group.chunks()::get))
                 .mapToLong(ParquetFooter.Chunk::sizeBytes)

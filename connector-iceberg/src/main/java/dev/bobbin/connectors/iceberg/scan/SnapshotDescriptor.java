@@ -11,6 +11,7 @@ import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.HiddenColumns;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedFields;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
@@ -156,24 +159,32 @@ public record SnapshotDescriptor(
                 .orElseThrow(() -> IcebergTypes.createUnsupportedError("equality deletes on nested fields"));
     }
 
-    /** Returns a function that finds a field in the file of {@code split}. It throws if the file's possible name mappings disagree. */
+    /** Returns a function that finds a field in the file of {@code split}. It throws if the file's possible name mappings disagree, or its metrics contradict them. */
     Function<Types.NestedField, ColumnBinding> createBinder(
             ParquetFooter footer, IntFunction<Optional<Value>> partitionValues, IcebergSplit split) {
         if (nameMappingJson == null) {
             return new FieldBinder(footer.schema(), null, partitionValues, split.lineage())::bind;
         }
-        MappingSelector selector = new MappingSelector(
-                this, NameMappingParser.fromJson(nameMappingJson).asMappedFields(), footer, split);
-        List<FieldBinder> binders = selector.selectMappings().stream()
+        NameMapping storedMapping = NameMappingParser.fromJson(nameMappingJson);
+        List<MappedFields> mappings =
+                new MappingSelector(this, storedMapping.asMappedFields(), footer, split).selectMappings();
+        Set<Integer> contradictedIds =
+                new MappingVerifier(this, storedMapping, footer, split).findContradictedFieldIds(mappings.getFirst());
+        List<FieldBinder> binders = mappings.stream()
                 .map(mapping -> new FieldBinder(footer.schema(), mapping, partitionValues, split.lineage()))
                 .toList();
         return field -> {
-            if (binders.size() > 1
-                    && binders.stream()
-                                    .map(binder -> tryBindField(binder, field))
-                                    .distinct()
-                                    .count()
-                            > 1) {
+            if ((!contradictedIds.isEmpty()
+                            && !Collections.disjoint(
+                                    contradictedIds,
+                                    TypeUtil.indexById(Types.StructType.of(field))
+                                            .keySet()))
+                    || (binders.size() > 1
+                            && binders.stream()
+                                            .map(binder -> tryBindField(binder, field))
+                                            .distinct()
+                                            .count()
+                                    > 1)) {
                 throw new BobbinException(
                         ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
                         ("Column '%s' is ambiguous in %s: another engine has given a reused column name to another column,"

@@ -1,10 +1,17 @@
 package dev.bobbin.connectors.iceberg.schema;
 
+import com.google.common.collect.ImmutableSet;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -17,9 +24,35 @@ public record References(TableMetadata table) {
         return branch == null
                 ? table
                 : TableMetadata.buildFrom(table)
-                        .setBranchSnapshot(getSnapshotId(branch, true), SnapshotRef.MAIN_BRANCH)
+                        .setBranchSnapshot(getBranchHead(branch).snapshotId(), SnapshotRef.MAIN_BRANCH)
                         .discardChanges()
                         .build();
+    }
+
+    /** Throws if the table's columns, which all branches share, do not fit the rows of {@code branch}. */
+    public Snapshot getBranchHead(String branch) {
+        Snapshot head = table.snapshot(getSnapshotId(branch, true));
+        SnapshotSchemas.findReplacementConflict(table, head).ifPresent(conflict -> {
+            throw new BobbinException(
+                    ConnectorErrorCode.FILE_SCHEMA_MISMATCH,
+                    "Branch '%s' is from before the table was replaced: %s. Read a snapshot of it from before the replacement with FOR VERSION AS OF"
+                            .formatted(branch, conflict));
+        });
+        return head;
+    }
+
+    /** Throws if a branch other than the main one would lose values when {@code replacement} becomes the table's schema. */
+    void checkBranchesFit(Schema replacement) {
+        new TreeMap<>(table.refs()).forEach((name, reference) -> {
+            if (reference.isBranch() && !name.equals(SnapshotRef.MAIN_BRANCH)) {
+                SnapshotSchemas.findReplacedField(table.schema(), replacement).ifPresent(conflict -> {
+                    throw new BobbinException(
+                            StandardErrorCode.NOT_SUPPORTED,
+                            "The rows of branch '%s' would not fit the replaced table: %s. Drop the branch first; create_tag keeps its snapshot readable"
+                                    .formatted(name, conflict));
+                });
+            }
+        });
     }
 
     void createReference(TableAlteration.CreateReference create, TableMetadata.Builder builder) {
@@ -41,8 +74,27 @@ public record References(TableMetadata table) {
         if (table.snapshot(id) == null) {
             throw new BobbinException(StandardErrorCode.NOT_FOUND, "Snapshot %d does not exist".formatted(id));
         }
+        if (create.isBranch()) {
+            checkCanStartBranch(table.snapshot(id));
+        }
         SnapshotRef.Builder reference = create.isBranch() ? SnapshotRef.branchBuilder(id) : SnapshotRef.tagBuilder(id);
         builder.setRef(create.name(), (existing == null ? reference : SnapshotRef.builderFrom(existing, id)).build());
+    }
+
+    /** A snapshot that is neither a branch nor in the history of the main one may precede a replacement that has expired. */
+    private void checkCanStartBranch(Snapshot start) {
+        boolean isLive = table.refs().values().stream()
+                .anyMatch(reference -> reference.isBranch()
+                        && SnapshotUtil.isAncestorOf(reference.snapshotId(), start.snapshotId(), table::snapshot));
+        Optional<String> conflict = isLive
+                ? SnapshotSchemas.findReplacementConflict(table, start)
+                : SnapshotSchemas.findReplacedField(SnapshotSchemas.getWriteSchema(table, start), table.schema());
+        if (conflict.isPresent()) {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "Snapshot %d does not fit the table's columns, which all branches share: %s"
+                            .formatted(start.snapshotId(), conflict.get()));
+        }
     }
 
     void dropReference(TableAlteration.DropReference drop, TableMetadata.Builder builder) {
@@ -62,7 +114,21 @@ public record References(TableMetadata table) {
                     "Branch '%s' is not an ancestor of '%s', or the snapshots between them have expired"
                             .formatted(branch, target));
         }
+        if (branch.equals(SnapshotRef.MAIN_BRANCH)) {
+            checkNotRolledBack(id, targetId, target);
+        }
         builder.setBranchSnapshot(targetId, branch);
+    }
+
+    /** Only a rollback takes the main branch from a snapshot to one of its ancestors. */
+    private void checkNotRolledBack(long mainId, long targetId, String target) {
+        Set<Long> newIds = ImmutableSet.copyOf(SnapshotUtil.ancestorIdsBetween(targetId, mainId, table::snapshot));
+        if (table.snapshotLog().stream().anyMatch(entry -> newIds.contains(entry.snapshotId()))) {
+            throw new BobbinException(
+                    StandardErrorCode.GENERIC_USER_ERROR,
+                    "Branch '%s' has snapshots that a rollback has removed from 'main'. To restore them, call rollback_to_snapshot(%d)"
+                            .formatted(target, targetId));
+        }
     }
 
     private long getSnapshotId(String name, boolean isBranch) {

@@ -1,13 +1,16 @@
 package dev.bobbin.connectors.iceberg.schema;
 
+import com.google.common.collect.Streams;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.SnapshotUtil;
 
 /** Compares the schema with which a snapshot was written with another one. A replacement can keep a field's ID and change its type. */
 public final class SnapshotSchemas {
@@ -34,7 +37,7 @@ public final class SnapshotSchemas {
                 .findFirst();
     }
 
-    private static boolean isReadable(Type written, Type current) {
+    static boolean isReadable(Type written, Type current) {
         return written instanceof Types.UnknownType
                 || (current.isPrimitiveType()
                         ? TypeUtil.isPromotionAllowed(written, current.asPrimitiveType())
@@ -58,5 +61,40 @@ public final class SnapshotSchemas {
                         .formatted(current.findColumnName(field.fieldId())))
                 .sorted()
                 .findFirst();
+    }
+
+    /** Describes a field of {@code current} that would not show the values that its name has in rows of {@code written}. */
+    static Optional<String> findReplacedField(Schema written, Schema current) {
+        return findRetypedField(written, current)
+                .or(() -> new TreeMap<>(TypeUtil.indexByName(written.asStruct()))
+                        .entrySet().stream()
+                                .filter(field -> current.findField(field.getValue()) == null
+                                        && current.findField(field.getKey()) != null)
+                                .map(field -> "column '%s' had the type %s, and was replaced by one of type %s"
+                                        .formatted(
+                                                field.getKey(),
+                                                written.findType(field.getValue()),
+                                                current.findType(field.getKey())))
+                                .findFirst())
+                .or(() -> findNullableField(written, current));
+    }
+
+    /**
+     * Describes why the table's schema does not fit the rows that {@code head} has from before the table's last replacement. A
+     * replacement starts the history of the main branch anew.
+     */
+    public static Optional<String> findReplacementConflict(TableMetadata table, Snapshot head) {
+        Snapshot root = table.currentSnapshot() == null
+                ? null
+                : SnapshotUtil.oldestAncestorOf(table.currentSnapshot().snapshotId(), table::snapshot);
+        if (root == null || root.parentId() != null) {
+            return Optional.empty();
+        }
+        return Streams.stream(SnapshotUtil.ancestorsOf(head.snapshotId(), table::snapshot))
+                .takeWhile(snapshot -> snapshot.snapshotId() != root.snapshotId())
+                .filter(snapshot -> snapshot.sequenceNumber() < root.sequenceNumber()
+                        || (root.sequenceNumber() == 0 && snapshot.timestampMillis() <= root.timestampMillis()))
+                .findFirst()
+                .flatMap(snapshot -> findReplacedField(getWriteSchema(table, snapshot), table.schema()));
     }
 }

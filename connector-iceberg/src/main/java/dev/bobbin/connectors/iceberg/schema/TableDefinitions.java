@@ -116,6 +116,7 @@ public final class TableDefinitions {
                             .immutableCopy())
                     .removeProperties(new DistinctCounts(base).listPropertyNames())
                     .build();
+            new References(base).checkBranchesFit(replacement.schema());
             return checkReadable(SchemaProperties.updateProperties(base.schema(), replacement));
         } catch (ValidationException | IllegalArgumentException e) {
             throw new BobbinException(
@@ -127,7 +128,7 @@ public final class TableDefinitions {
 
     /**
      * The library gives a column the ID of the replaced one of its name, whatever its type. The table's earlier partition specs and
-     * sort orders would then refer to a type that they cannot transform.
+     * sort orders would then refer to a type that they cannot transform, unless the change is a promotion.
      */
     private static TableMetadata dropRetypedColumns(TableMetadata base, Schema replacement) {
         Schema assigned = assignIds(replacement, base);
@@ -152,7 +153,7 @@ public final class TableDefinitions {
     }
 
     private static boolean isRetyped(Type type, @Nullable Type newType) {
-        return newType != null && (type.isPrimitiveType() ? !type.equals(newType) : type.typeId() != newType.typeId());
+        return newType != null && !SnapshotSchemas.isReadable(type, newType);
     }
 
     /** The library validates more when it parses metadata than when it builds it. */

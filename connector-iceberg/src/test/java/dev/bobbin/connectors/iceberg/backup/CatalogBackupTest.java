@@ -4,16 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
+import dev.bobbin.connectors.iceberg.scan.IcebergSnapshot;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +32,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
@@ -196,6 +202,79 @@ class CatalogBackupTest {
 
         assertThat(Lakehouse.connect(properties).readRows("t")).containsExactlyInAnyOrderElementsOf(createRows(1, 2));
         assertThat(other.readRows("t")).isEqualTo(createRows(7));
+    }
+
+    @Test
+    void copiesTheFilesOfATableWithADamagedManifestList() throws Exception {
+        String list = Iterables.get(
+                        IcebergSnapshot.find(lake.getTable("t"))
+                                .orElseThrow()
+                                .getMetadata()
+                                .snapshots(),
+                        0)
+                .manifestListLocation();
+        Files.writeString(Path.of(IcebergLocations.normalize(list)), "damaged");
+
+        assertThat(copyWhile().problems()).hasSize(1);
+        assertThat(restoreBackup().readRows("t")).hasSize(2);
+    }
+
+    @Test
+    void failsIfItsFilesAreDeletedBeforeItEnds() {
+        Path partial = target.resolveSibling("backup.partial");
+        assertThatThrownBy(() -> copyWhile(() -> new LocalStorage().cleanDirectory(partial.toString(), Set.of())))
+                .hasMessageContaining("were deleted");
+        assertThat(target).doesNotExist();
+        assertThat(partial).doesNotExist();
+    }
+
+    @Test
+    void aRestoreKeepsTheListsOfProtectedFiles() throws Exception {
+        lake.execute(lake.prepareCall("unregister_table", "t", Map.of()));
+        List<Path> lists = Lakehouse.listFiles(warehouse.resolve(".bobbin-garbage/.protected"), ".json");
+        var _ = copyWhile();
+        var _ = restoreBackup();
+
+        assertThat(lists).isNotEmpty().allMatch(Files::exists);
+    }
+
+    @Test
+    void aCommitThatTheBackupHasIsNotRepeatedAfterARestore() throws Exception {
+        Write insert = lake.prepareInsert("t", createRows(3));
+        CommitResult result = lake.commit(insert, Lakehouse.LEADER);
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            var _ = copyWhile();
+            Lakehouse restored = restoreBackup();
+
+            assertThat(restored.catalog().commit(insert.handle(), insert.files(), Lakehouse.LEADER))
+                    .isEqualTo(result);
+            assertThat(restored.readRows("t")).hasSize(3);
+        }
+    }
+
+    @Test
+    void aRestoreRevertsTheLaterCommitsOfOnlyItsCatalog() throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no database");
+        Lakehouse other = Lakehouse.connect(Map.of(
+                "type",
+                type,
+                "location",
+                warehouse.toString(),
+                "uri",
+                properties.get("uri"),
+                "jdbc.catalog-name",
+                "other"));
+        other.createSchema("s");
+        var _ = copyWhile();
+        Write insert = lake.prepareInsert("t", createRows(3));
+        Write creation = other.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(7));
+        lake.commit(insert, Lakehouse.LEADER);
+        CommitResult result = other.commit(creation, Lakehouse.LEADER);
+        restoreRows(properties.get("uri"), target);
+
+        assertThat(lake.commit(insert, Lakehouse.LEADER)).isInstanceOf(CommitResult.Rejected.class);
+        assertThat(lake.readRows("t")).hasSize(2);
+        assertThat(other.commit(creation, Lakehouse.LEADER)).isEqualTo(result);
     }
 
     /** Runs one of {@code jobs} between each read of the catalog and the copy of its files. */

@@ -351,7 +351,7 @@ class SchemaHistoryTest extends SharedTableFixture {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void followsTheMappingOnceNothingRecordsAReuse(int formatVersion) throws IOException {
+    void refusesTheColumnsOfAReuseWhoseSchemasWereRemoved(int formatVersion) throws IOException {
         createTableWithMetrics(formatVersion);
         reuseNameAsOtherEngine();
         mergeManifestsAndExpire(true);
@@ -359,8 +359,8 @@ class SchemaHistoryTest extends SharedTableFixture {
                 .containsExactly(List.of(Value.of("a"), Value.NULL));
 
         truncateMetadataLog();
-        assertThat(Scans.readRows(catalog, getTable(), "title", "name"))
-                .containsExactly(List.of(Value.NULL, Value.of("a")));
+        assertAmbiguous("title", "name");
+        assertThat(readValues("id")).containsExactly(Value.of(1));
         // The manifest still counts no NULL in the field title.
         assertThat(countSplits(
                         getTable(),
@@ -531,13 +531,24 @@ class SchemaHistoryTest extends SharedTableFixture {
 
         assertThat(readValues("other")).containsExactly(Value.of("a"), Value.of("b"));
 
-        // Once nothing records the return, the mapping defines the rows.
+        // Once nothing records the return, only the metrics contradict the mapping.
         truncateMetadataLog();
         assertThat(NameMappingParser.fromJson(table.properties().get(TableProperties.DEFAULT_NAME_MAPPING))
                         .find("name")
                         .id())
                 .isEqualTo(table.schema().findField("name").fieldId());
-        assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"));
+        assertAmbiguous("other", "name");
+    }
+
+    @Test
+    void refusesTheColumnsOfASwapWhoseSchemasWereRemoved() throws IOException {
+        table.updateSchema().addColumn("title", Types.StringType.get()).commit();
+        setNameMapping();
+        importFile("SELECT 1 AS id, 'a' AS name, 'a longer value' AS title", List.of(1, 2, 3));
+        swapNamesAsOtherEngine();
+        removeEarlierSchemas();
+
+        assertAmbiguous("name", "title");
     }
 
     @Test
@@ -769,6 +780,12 @@ class SchemaHistoryTest extends SharedTableFixture {
                 .expireOlderThan(Long.MAX_VALUE)
                 .cleanExpiredMetadata(removesSchemas)
                 .commit();
+    }
+
+    private void assertAmbiguous(String... columns) {
+        for (String column : columns) {
+            assertThatThrownBy(() -> readValues(column)).as(column).hasMessageContaining("is ambiguous");
+        }
     }
 
     private List<Value> readValues(String column) {

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import dev.bobbin.connectors.iceberg.Lakehouse;
@@ -8,11 +9,16 @@ import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.TableAlteration;
+import dev.bobbin.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +31,8 @@ import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -303,6 +311,61 @@ class AdoptionCommitTest extends CatalogFixture {
         Write addition = prepareAddition(file);
         Files.delete(file);
         assertRejected(() -> first.execute(addition), StandardErrorCode.TRANSACTION_CONFLICT);
+    }
+
+    @Test
+    void mapsEachSpellingOfAnAddedColumn() throws IOException {
+        first.execute(prepareAddition(writeLandingFile("SELECT 1::BIGINT AS ID, 'r' AS Region", "")));
+
+        NameMapping mapping =
+                NameMappingParser.fromJson(getMetadata("flat").property(TableProperties.DEFAULT_NAME_MAPPING, ""));
+        assertThat(mapping.find(1).names()).containsExactlyInAnyOrder("id", "ID");
+        assertThat(mapping.find(2).names()).containsExactlyInAnyOrder("region", "Region");
+
+        first.execute(Write.of(first.catalog()
+                .beginAlterTable(
+                        Lakehouse.createKey(),
+                        "s",
+                        "flat",
+                        new TableAlteration.RenameColumn(List.of("region"), "area", false))));
+        first.execute(Write.of(first.catalog()
+                .beginAlterTable(
+                        Lakehouse.createKey(),
+                        "s",
+                        "flat",
+                        new TableAlteration.AddColumn(
+                                List.of(),
+                                new ColumnDefinition("region", VarcharType.VARCHAR, true, null),
+                                false,
+                                null,
+                                false))));
+        assertThat(second.readRows("flat"))
+                .containsExactly(List.of(Value.of(1), Value.of("r"), Value.NULL, Value.NULL));
+    }
+
+    @Test
+    void refusesAFileInWhichOnlySomeColumnsHaveIds() throws IOException {
+        Path file = writeLandingFile("SELECT 1::BIGINT AS id, 'r' AS region", ", FIELD_IDS {id: 1}");
+        assertThatThrownBy(() -> prepareAddition(file)).hasMessageContaining("only some of its fields have IDs");
+    }
+
+    @Test
+    void anAdditionConflictsWithARenameDuringItsCommit() throws IOException {
+        Write addition = prepareAddition(copyDataFile());
+        Write rename = Write.of(second.catalog()
+                .beginAlterTable(
+                        Lakehouse.createKey(),
+                        "s",
+                        "flat",
+                        new TableAlteration.RenameColumn(List.of("region"), "area", false)));
+        assertThat(first.commit(addition, pauseOnce(() -> second.execute(rename))))
+                .isInstanceOf(CommitResult.Rejected.class);
+    }
+
+    private Path writeLandingFile(String query, String options) throws IOException {
+        Path file = copyDataFile();
+        DuckDb.writeParquet(file, query, "ROW_GROUP_SIZE 4096" + options);
+        return file;
     }
 
     private Path copyDataFile() throws IOException {

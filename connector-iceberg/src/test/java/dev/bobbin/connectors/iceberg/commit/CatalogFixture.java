@@ -22,6 +22,7 @@ import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.DirectoryPointerStore;
 import dev.bobbin.connectors.iceberg.metastore.JdbcPointerStore;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDeletion;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PendingRequests;
 import dev.bobbin.connectors.iceberg.metastore.PointerMetastore;
@@ -241,7 +242,8 @@ abstract class CatalogFixture {
                                 new LocalStorage(),
                                 warehouse + "/" + PendingRequests.DIRECTORY_NAME + "/lake",
                                 "rest.request-location"),
-                        recorder::prepareDrop);
+                        recorder::prepareDrop,
+                        new MetadataDeletion(_ -> false));
         };
     }
 

@@ -9,6 +9,7 @@ import dev.bobbin.connectors.iceberg.InvalidMetadataException;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDeletion;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PendingRequests;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
@@ -70,7 +71,8 @@ class RestInvalidMetadataTest extends CatalogFixture {
                         null),
                 new StorageFileIo(new LocalStorage()),
                 new PendingRequests(new LocalStorage(), null, "rest.request-location"),
-                (_, _, _) -> {});
+                (_, _, _) -> {},
+                new MetadataDeletion(_ -> false));
         QualifiedName name = new QualifiedName("s", "t");
         serveMetadata("{", Duration.ofSeconds(4));
         assertThatThrownBy(() -> metastore.findTable(name)).isInstanceOf(InvalidMetadataException.class);

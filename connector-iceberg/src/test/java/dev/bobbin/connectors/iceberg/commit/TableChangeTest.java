@@ -16,6 +16,7 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.View;
@@ -27,6 +28,7 @@ import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
 import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.testkit.Scans;
+import dev.bobbin.testkit.TestPredicates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -357,5 +359,42 @@ class TableChangeTest extends CatalogFixture {
     private void maintainTable(String table) {
         second.execute(prepareExpiry(table));
         second.execute(Write.of(second.catalog().beginRemoveOrphanFiles(createKey(), "s", table, Duration.ZERO)));
+    }
+
+    @Test
+    void aRewriteOfRowsConflictsWithTheFirstAssignmentOfRowIds() {
+        first.execute(first.prepareInsert("t", createRows(0, 4)));
+        first.execute(Write.of(
+                first.catalog().beginAlterTable(createKey(), "s", "t", Lakehouse.setProperties(null, null, 3))));
+        Write optimize = first.prepareOptimize("t");
+        Expression filter = TestPredicates.call(
+                Operators.EQUAL,
+                new Expression.ColumnReference(0, SimpleType.BIGINT),
+                new Expression.Literal(SimpleType.BIGINT, Value.of(1)));
+        Write update = first.prepareRowDelete(RowChange.Kind.UPDATE, "t", filter, List.of(List.of(1)));
+        Write delete = first.prepareRowDelete(RowChange.Kind.DELETE, "t", filter, List.of(List.of(1)));
+        second.execute(second.prepareInsert("t", createRows(8, 9)));
+
+        assertRejected(() -> first.execute(optimize), StandardErrorCode.TRANSACTION_CONFLICT);
+        assertRejected(() -> first.execute(update), StandardErrorCode.TRANSACTION_CONFLICT);
+        assertThat(first.execute(delete)).isEqualTo(2);
+    }
+
+    @Test
+    void aReplacementThatReadsItsTableConflictsWithANewColumn() {
+        Write rewrite = first.prepareRewrite("t", DEFINITION, first.getTable("t"));
+        second.execute(Write.of(second.catalog()
+                .beginAlterTable(
+                        createKey(),
+                        "s",
+                        "t",
+                        new TableAlteration.AddColumn(
+                                List.of(),
+                                new ColumnDefinition("note", SimpleType.BIGINT, true, null),
+                                false,
+                                null,
+                                false))));
+
+        assertRejected(() -> first.execute(rewrite), StandardErrorCode.TRANSACTION_CONFLICT);
     }
 }

@@ -18,6 +18,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
+import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
@@ -27,7 +28,9 @@ import dev.bobbin.planner.analyzer.scope.Field;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.analyzer.scope.Scope;
 import dev.bobbin.planner.metadata.TableName;
+import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableVersion;
+import dev.bobbin.spi.TableVersion.Changes.Part;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.TableFunctionArgument;
@@ -39,7 +42,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Analyzes the table functions {@code sequence}, {@code exclude_columns} and {@code table_changes}. */
@@ -163,14 +168,42 @@ final class TableFunctionAnalyzer {
                         .catalog(),
                 evaluateName.apply("SCHEMA_NAME"),
                 evaluateName.apply("TABLE_NAME"));
-        TableVersion range = new TableVersion.Changes(
-                evaluateBigint(bound.get("START_SNAPSHOT_ID"), 0, context),
-                evaluateBigint(bound.get("END_SNAPSHOT_ID"), 0, context));
-        return RelationAnalyzer.scanTable(
+        long startId = evaluateBigint(bound.get("START_SNAPSHOT_ID"), 0, context);
+        long endId = evaluateBigint(bound.get("END_SNAPSHOT_ID"), 0, context);
+        Function<Part, Optional<Table>> findPart =
+                part -> context.findTable(name, new TableVersion.Changes(startId, endId, part), node);
+        Function<Part, Relation> scanPart = part -> RelationAnalyzer.scanTable(
                 name,
-                context.findTable(name, range, node)
+                findPart.apply(part)
                         .orElseThrow(() -> context.getResolver().createNotFoundError(name, node, List.of())),
                 context);
+        Relation exact = scanPart.apply(Part.EXACT);
+        if (findPart.apply(Part.REMOVED).isEmpty()) {
+            return exact;
+        }
+        List<ColumnReference> symbols = context.createSymbols(exact.getTypes());
+        List<AnalyzedNode> inputs = List.of(
+                PlanBuilder.project(exact.node(), List.copyOf(exact.getSymbols()), context),
+                subtractCopies(scanPart.apply(Part.REMOVED), scanPart.apply(Part.ADDED), "delete", context),
+                subtractCopies(scanPart.apply(Part.ADDED), scanPart.apply(Part.REMOVED), "insert", context));
+        return exact.withSymbols(new AnalyzedNode.SetOperation(SetOperator.UNION, false, inputs, symbols), symbols);
+    }
+
+    /** Returns the rows of {@code changes} without those that the same snapshot has in {@code copies}. */
+    private static AnalyzedNode subtractCopies(
+            Relation changes, Relation copies, String changeType, AnalysisContext context) {
+        List<AnalyzedNode> inputs = Stream.of(changes, copies)
+                .map(input -> PlanBuilder.project(
+                        input.node(),
+                        input.fields().stream()
+                                .<Expression>map(field -> "_change_type".equals(field.name())
+                                        ? new Expression.Literal(field.symbol().type(), Value.of(changeType))
+                                        : field.symbol())
+                                .toList(),
+                        context))
+                .toList();
+        return new AnalyzedNode.SetOperation(
+                SetOperator.EXCEPT, false, inputs, context.createSymbols(changes.getTypes()));
     }
 
     private static Relation analyzeExcludeColumns(TableFunctionInvocation node, Scope scope, AnalysisContext context) {
