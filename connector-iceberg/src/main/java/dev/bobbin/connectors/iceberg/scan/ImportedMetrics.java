@@ -57,12 +57,16 @@ final class ImportedMetrics {
             Optional.ofNullable(mismatchesByManifest.getIfPresent(new Key(manifest.path(), schemaHash)))
                     .ifPresentOrElse(mismatchedIds::addAll, () -> uncached.add(manifest));
         }
-        for (List<ManifestFile> batch :
-                Iterables.partition(writtenSchemas.selectManifestsWithImports(uncached), MANIFESTS_PER_BATCH)) {
+        Set<ManifestFile> manifestsWithoutFieldIds = new HashSet<>(writtenSchemas.selectManifestsWithImports(uncached));
+        for (List<ManifestFile> batch : Iterables.partition(uncached, MANIFESTS_PER_BATCH)) {
             ParallelLoader.loadAll(batch, manifest -> {
                         try (ManifestReader<DataFile> entries = ManifestFiles.read(manifest, files, specs)) {
                             return verifyFiles(
-                                    new MetricsVerifier(snapshot), entries, new Key(manifest.path(), schemaHash));
+                                    new MetricsVerifier(snapshot),
+                                    manifestsWithoutFieldIds.contains(manifest)
+                                            ? entries
+                                            : Iterables.filter(entries, MetricsVerifier::hasCopiedMetrics),
+                                    new Key(manifest.path(), schemaHash));
                         } catch (IOException e) {
                             throw new UncheckedIOException(e);
                         }

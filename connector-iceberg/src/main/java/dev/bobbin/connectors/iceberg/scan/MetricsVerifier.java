@@ -22,7 +22,7 @@ import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares the metrics of a file without field IDs with its footer. Spark's importer encodes bounds in the file's types, not the table's.
+ * Compares the metrics of an imported file with its footer. Spark's importer encodes bounds in the file's types, not the table's.
  * After the schemas of a reused name are removed, the metrics of a field can also be those of another column. A metric that the
  * footer's trustworthy statistics do not confirm is a mismatch, since an importer may have copied it from the others.
  */
@@ -42,9 +42,14 @@ final class MetricsVerifier {
         mayHideReusedNames = snapshot.hasRemovedSchemas();
     }
 
+    /** Bobbin imports files with field IDs too. Unlike a writer, it stores no column sizes for them. */
+    static boolean hasCopiedMetrics(DataFile file) {
+        return file.columnSizes() == null && (file.nullValueCounts() != null || file.lowerBounds() != null);
+    }
+
     /** Returns the IDs of the top-level fields whose metrics in {@code file} may exclude one of its rows. */
     Set<Integer> findMismatchedIds(DataFile file, ParquetFooter footer) {
-        if (WrittenSchemas.hasFieldIds(footer.schema())) {
+        if (WrittenSchemas.hasFieldIds(footer.schema()) && !hasCopiedMetrics(file)) {
             return Set.of();
         }
         ListMultimap<Integer, ParquetField> columns = FieldBinder.indexColumns(footer.schema(), mapping);

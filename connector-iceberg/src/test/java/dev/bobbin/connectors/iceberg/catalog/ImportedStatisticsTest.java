@@ -39,9 +39,10 @@ class ImportedStatisticsTest extends SharedTableFixture {
                 .isFalse();
     }
 
-    @Test
-    void ignoresBoundsThatTheFooterDoesNotConfirm() throws IOException {
-        importFile(2, "{}", "DuckDB version", "DuckDB        ", createMetrics("bbbb"));
+    @ParameterizedTest
+    @CsvSource({"{}", "'{id: 1, name: 2}'"})
+    void ignoresBoundsThatTheFooterDoesNotConfirm(String fieldIds) throws IOException {
+        importFile(2, fieldIds, "DuckDB version", "DuckDB        ", createMetrics("bbbb"));
 
         assertThat(countSplits(getTable(), compareName(Operators.EQUAL, "zzzz")))
                 .isEqualTo(1);
