@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
 
@@ -42,8 +44,20 @@ public final class SecurityConfig {
             null,
             "JSON file with the rules for access to catalogs, schemas and tables. Without it, every user may use all of them.");
 
+    public static final ConfigKey<ZoneId> RULE_TIME_ZONE = new ConfigKey<>(
+            "security.rule-time-zone",
+            "UTC",
+            "Time zone that a session needs for a row filter, a mask or a view of a denied table that depends on the session's zone.",
+            value -> {
+                try {
+                    return ZoneId.of(value);
+                } catch (DateTimeException e) {
+                    throw new IllegalArgumentException("expected a time zone, such as Europe/Berlin", e);
+                }
+            });
+
     public static final List<ConfigKey<?>> KEYS =
-            List.of(ACCESS_RULES_FILE, SHARED_SECRET, ADMIN_USERS, KEY_STORE, KEY_STORE_PASSWORD);
+            List.of(ACCESS_RULES_FILE, RULE_TIME_ZONE, SHARED_SECRET, ADMIN_USERS, KEY_STORE, KEY_STORE_PASSWORD);
 
     private SecurityConfig() {}
 

@@ -11,9 +11,17 @@ import java.util.function.Consumer;
 public final class ExpressionWalker {
     private final Subqueries subqueries;
     private final Consumer<Expression.Call> consumer;
+    private final Consumer<AnalyzedNode> nodeConsumer;
     private final Set<Object> visited = Sets.newIdentityHashSet();
 
     public ExpressionWalker(Subqueries subqueries, Consumer<Expression.Call> consumer) {
+        this(subqueries, consumer, _ -> {});
+    }
+
+    /** Also passes each node to {@code nodeConsumer} once. */
+    public ExpressionWalker(
+            Subqueries subqueries, Consumer<Expression.Call> consumer, Consumer<AnalyzedNode> nodeConsumer) {
+        this.nodeConsumer = nodeConsumer;
         this.subqueries = subqueries;
         this.consumer = consumer;
     }
@@ -22,6 +30,7 @@ public final class ExpressionWalker {
         if (!visited.add(node)) {
             return;
         }
+        nodeConsumer.accept(node);
         List<AnalyzedNode> inputs = switch (node) {
             case AnalyzedNode.Scan _ -> List.of();
             case AnalyzedNode.Values values -> {

@@ -122,6 +122,16 @@ record AccessRule(
                 || isExcluded(table, tableName);
     }
 
+    boolean hasAllUsersOf(AccessRule other) {
+        return includesPattern(user, other.user) && includesPattern(group, other.group);
+    }
+
+    private static boolean includesPattern(@Nullable NamePattern pattern, @Nullable NamePattern other) {
+        return pattern == null
+                || (other != null
+                        && pattern.exact().pattern().equals(other.exact().pattern()));
+    }
+
     private static boolean mayMatch(@Nullable NamePattern pattern, @Nullable String name) {
         return pattern == null || name == null || pattern.matchesEither(name);
     }

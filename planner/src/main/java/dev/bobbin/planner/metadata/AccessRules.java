@@ -11,10 +11,13 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.UserIdentity;
 import dev.bobbin.directory.UserDirectory;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
@@ -29,7 +32,8 @@ import tools.jackson.databind.json.JsonMapper;
 public final class AccessRules {
     public static final AccessRules ALLOW_ALL = new AccessRules(
             List.of(new AccessRule(null, null, null, null, null, Access.WRITE, null)),
-            new UserDirectory(Configuration.of(Map.of())));
+            new UserDirectory(Configuration.of(Map.of())),
+            new RuleSession(ZoneOffset.UTC));
 
     // A misspelled or repeated property would silently widen a rule.
     private static final JsonMapper MAPPER = JsonMapper.builder()
@@ -56,8 +60,10 @@ public final class AccessRules {
 
     private final List<AccessRule> rules;
     private final UserDirectory directory;
+    private final RuleSession ruleSession;
 
-    private AccessRules(List<AccessRule> rules, UserDirectory directory) {
+    private AccessRules(List<AccessRule> rules, UserDirectory directory, RuleSession ruleSession) {
+        this.ruleSession = ruleSession;
         this.rules = rules;
         this.directory = directory;
     }
@@ -68,8 +74,11 @@ public final class AccessRules {
             return () -> ALLOW_ALL;
         }
         UserDirectory directory = new UserDirectory(configuration);
+        RuleSession ruleSession = new RuleSession(configuration.get(SecurityConfig.RULE_TIME_ZONE));
         return ReloadingFile.open(
-                SecurityConfig.ACCESS_RULES_FILE, configuration, json -> new AccessRules(parseRules(json), directory));
+                SecurityConfig.ACCESS_RULES_FILE,
+                configuration,
+                json -> new AccessRules(parseRules(json), directory, ruleSession));
     }
 
     /** Returns the identity of a user other than the session's, such as a view's owner. */
@@ -94,6 +103,61 @@ public final class AccessRules {
                 .anyMatch(rule -> rule.schema() == null
                         && rule.table() == null
                         && !rule.isAmbiguous(identity, catalog, null, null));
+    }
+
+    RuleSession getRuleSession() {
+        return ruleSession;
+    }
+
+    /**
+     * Returns the number, from 1, of a rule that restricts or denies {@code name}, and whose users a later rule could give all of
+     * {@code newName}. A table may leave a schema or a catalog that is denied as a whole, as when it is published.
+     */
+    OptionalInt findRuleEndedByRename(TableName name, TableName newName) {
+        for (int index = 0; index < rules.size(); index++) {
+            AccessRule rule = rules.get(index);
+            if ((rule.restriction() != null || (rule.access() == Access.NONE && rule.table() != null))
+                    && mayApplyToTable(rule, name)
+                    && !mayApplyToTable(rule, newName)
+                    && mayGrantAllAfter(index, newName)) {
+                return OptionalInt.of(index + 1);
+            }
+        }
+        return OptionalInt.empty();
+    }
+
+    /** Returns the number, from 1, of a rule that masks or denies {@code column} of a table, and not {@code newColumn}. */
+    OptionalInt findRuleEndedByRename(TableName name, String column, String newColumn) {
+        return IntStream.rangeClosed(1, rules.size())
+                .filter(number -> {
+                    AccessRule rule = rules.get(number - 1);
+                    return rule.restriction() != null
+                            && mayApplyToTable(rule, name)
+                            && rule.restriction().hasColumnRule(column)
+                            && !rule.restriction().hasColumnRule(newColumn);
+                })
+                .findFirst();
+    }
+
+    /** Patterns cannot be compared, so the users of two rules may always overlap, and one has all of the other's only by the same text. */
+    private boolean mayGrantAllAfter(int ruleIndex, TableName name) {
+        for (int index = 0; index < rules.size(); index++) {
+            AccessRule other = rules.get(index);
+            if (!mayApplyToTable(other, name)) {
+                continue;
+            }
+            if (index > ruleIndex && other.access() != Access.NONE && other.restriction() == null) {
+                return true;
+            }
+            if (other.hasAllUsersOf(rules.get(ruleIndex))) {
+                return false;
+            }
+        }
+        return false;
+    }
+
+    private static boolean mayApplyToTable(AccessRule rule, TableName name) {
+        return rule.mayApplyToObject(name.catalog(), name.schema(), name.table());
     }
 
     String describeRules() {

@@ -199,8 +199,36 @@ public final class Metadata {
 
     /** Returns whether the session's user can read all of {@code name} without the rights of another user. */
     public boolean canReadDirectly(TableName name) {
-        return hasAccess(session.getIdentity(), Access.READ, name.catalog(), name.schema(), name.table())
-                && findRestriction(session.getIdentity(), name).isEmpty();
+        return !isDeniedToUser(name)
+                && findRestriction(session.getIdentity(), getBaseName(name)).isEmpty();
+    }
+
+    /** Returns whether the session's user can read nothing of {@code name} without the rights of another user. */
+    public boolean isDeniedToUser(TableName name) {
+        TableName base = getBaseName(name);
+        return !hasAccess(session.getIdentity(), Access.READ, base.catalog(), base.schema(), base.table());
+    }
+
+    public RuleSession getRuleSession() {
+        return rules.getRuleSession();
+    }
+
+    /** Raises PERMISSION_DENIED if the rename could lift a rule, since rules match names. */
+    public void checkCanRename(TableName name, TableName newName) {
+        rules.findRuleEndedByRename(name, newName).ifPresent(number -> {
+            throw createAccessError(
+                    "rename %s to %s, because access rule %d restricts only the first name. Add the new name to that rule"
+                            .formatted(name, newName, number));
+        });
+    }
+
+    /** Like {@link #checkCanRename}. */
+    public void checkCanRenameColumn(TableName name, String column, String newColumn) {
+        rules.findRuleEndedByRename(name, column, newColumn).ifPresent(number -> {
+            throw createAccessError(
+                    "rename column %s of %s to %s, because access rule %d restricts only the first name. Add the new name to that rule, with \"optional\": true"
+                            .formatted(column, name, newColumn, number));
+        });
     }
 
     /** Returns the row filter and the column rules for {@code name}. The rights of a view's owner do not lift them. */

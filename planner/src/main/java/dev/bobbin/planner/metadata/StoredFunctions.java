@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.Redaction;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
@@ -119,11 +120,20 @@ public final class StoredFunctions {
         return readDefinitions(schema, VIEW_PREFIX);
     }
 
+    /** Returns whether {@code function} exists, and the user may not call it. */
+    public boolean isDenied(TableName function) {
+        SchemaName schema = function.getSchemaName();
+        return !metadata.canCallFunctions(schema)
+                && !Redaction.callRedacting(true, () -> readStoredDefinitions(schema, getViewPrefix(function)))
+                        .isEmpty();
+    }
+
     private List<Definition> readDefinitions(SchemaName schema, String viewPrefix) {
-        return metadata
-                .findStoredSchema(schema.catalog(), schema.schema())
-                .filter(_ -> metadata.canCallFunctions(schema))
-                .stream()
+        return metadata.canCallFunctions(schema) ? readStoredDefinitions(schema, viewPrefix) : List.of();
+    }
+
+    private List<Definition> readStoredDefinitions(SchemaName schema, String viewPrefix) {
+        return metadata.findStoredSchema(schema.catalog(), schema.schema()).stream()
                 .flatMap(catalog -> catalog.listViews(schema.schema()).stream()
                         .filter(name -> name.startsWith(viewPrefix) && isViewName(name))
                         .flatMap(name -> catalog.findView(schema.schema(), name).stream()))

@@ -36,6 +36,10 @@ public record TableRestriction(
         return Optional.ofNullable(masks.get(column.toLowerCase(Locale.ROOT)));
     }
 
+    boolean hasColumnRule(String column) {
+        return isDenied(column) || findMask(column).isPresent();
+    }
+
     /** Removes the denied columns, and the properties, which can name them. */
     TableDefinition restrictDefinition(TableDefinition definition) {
         return deniedColumns.isEmpty()

@@ -74,6 +74,15 @@ final class AlterStatements {
     }
 
     PlannedStatement planRenameColumn(RenameColumn node) {
+        if (node.getSource().getPrefix().isEmpty()) {
+            targets.context()
+                    .getResolver()
+                    .metadata()
+                    .checkCanRenameColumn(
+                            targets.resolveRelation(node.getTable()).name(),
+                            node.getSource().getSuffix(),
+                            NameAnalyzer.getLowerCaseName(node.getTarget()));
+        }
         return planAlteration(
                 "RENAME COLUMN",
                 node.getTable(),

@@ -92,6 +92,7 @@ record ChangeTargets(Node statement, AnalysisContext context) {
             throw createAlreadyExistsError(target);
         }
         checkSchemaExists(target);
+        context.getResolver().metadata().checkCanRename(source.name(), newName);
         return target;
     }
 

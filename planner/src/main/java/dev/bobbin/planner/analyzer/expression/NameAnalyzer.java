@@ -9,9 +9,11 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
 import dev.bobbin.planner.analyzer.scope.Field;
 import dev.bobbin.planner.syntax.SemanticErrors;
 import io.trino.sql.tree.DereferenceExpression;
@@ -88,7 +90,31 @@ public final class NameAnalyzer {
             return scope.lambdaParameters().get(parts.getFirst());
         }
         Field field = scope.names().findField(parts, node);
-        return field == null ? null : field.symbol();
+        if (field == null) {
+            return null;
+        }
+        if (parts.size() == 1 && scope.names().isOuterField(field)) {
+            checkOuterColumn(parts.getFirst(), node, scope.context().getNames().inputs());
+        }
+        return field.symbol();
+    }
+
+    /** An unqualified name resolves to an enclosing query whenever the nearest one lacks it, which can make a condition always true. */
+    private static void checkOuterColumn(String name, Node node, DefinitionInputs inputs) {
+        if (inputs.isDeniedColumn(name)) {
+            throw createError(
+                    StandardErrorCode.PERMISSION_DENIED,
+                    node,
+                    "Access Denied: '%s' is the name of a denied column. If it means a column of an enclosing query, qualify it",
+                    name);
+        }
+        if (inputs.needsQualifiedOuterColumns()) {
+            throw createError(
+                    COLUMN_NOT_FOUND,
+                    node,
+                    "The tables of the sub-query have no column '%s'. If it means a column of an enclosing query, qualify it",
+                    name);
+        }
     }
 
     public static Expression getRowField(Expression row, String name, Node node) {

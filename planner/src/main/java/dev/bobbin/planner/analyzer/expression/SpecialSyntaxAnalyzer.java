@@ -14,6 +14,7 @@ import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.syntax.SemanticErrors;
 import io.trino.sql.tree.AtLocal;
 import io.trino.sql.tree.AtTimeZone;
@@ -66,9 +67,16 @@ final class SpecialSyntaxAnalyzer {
             case AtTimeZone at ->
                 createCall(
                         node, Operators.AT_TIME_ZONE, analyze(at.getValue(), scope), analyze(at.getTimeZone(), scope));
-            case AtLocal at ->
-                createCall(
+            case AtLocal at -> {
+                NameContext names = scope.context().getNames();
+                names.resolver()
+                        .metadata()
+                        .getRuleSession()
+                        .findTimeZoneDeviation(session)
+                        .ifPresent(names.inputs()::addDeviation);
+                yield createCall(
                         node, Operators.AT_TIME_ZONE, analyze(at.getValue(), scope), createVarchar(session.timeZone()));
+            }
             case JsonExists json ->
                 SharedOperand.bindPathInputs(
                         json.getJsonPathInvocation(), scope, inner -> SqlJsonAnalyzer.analyzeExists(json, inner));

@@ -96,15 +96,23 @@ public final class SqlFunction {
     /** Returns null if no stored function that the user may call has the name. The first schema of the path that has it is used. */
     static @Nullable Expression expandStoredCall(FunctionCall call, ExpressionScope scope) {
         AnalysisContext context = scope.context();
-        for (TableName name : context.getResolver()
-                .metadata()
-                .getFunctions()
-                .listCandidates(call.getName(), context.getNames().session())) {
+        StoredFunctions functions = context.getResolver().metadata().getFunctions();
+        List<TableName> candidates =
+                functions.listCandidates(call.getName(), context.getNames().session());
+        for (TableName name : candidates) {
             List<SqlFunction> overloads = context.findFunctions(name).stream()
                     .map(stored -> new SqlFunction(stored.specification(), Scope.createRoot()))
                     .toList();
             if (overloads.isEmpty()) {
                 continue;
+            }
+            if (candidates.subList(0, candidates.indexOf(name)).stream().anyMatch(functions::isDenied)) {
+                throw createError(
+                        StandardErrorCode.PERMISSION_DENIED,
+                        call,
+                        "Access Denied: the name %s means a function of an earlier schema of sql.path than %s",
+                        call.getName(),
+                        name.getSchemaName());
             }
             if (call.getName().getPrefix().isEmpty()) {
                 context.recordSource(RefreshSources::addFunctionPath);

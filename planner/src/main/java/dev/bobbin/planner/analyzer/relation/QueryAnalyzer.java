@@ -39,7 +39,7 @@ public final class QueryAnalyzer {
         Scope scope = node.getWith().isPresent()
                 ? WithAnalyzer.analyzeWith(node.getWith().get(), functionScope, context)
                 : functionScope;
-        Relation body = RelationAnalyzer.analyzeRelation(node.getQueryBody(), scope, context);
+        Relation body = RelationAnalyzer.analyzeQueryBody(node.getQueryBody(), scope, context);
         ExpressionScope sortScope = ExpressionScope.of(context, scope.withFields(body.fields()), "ORDER BY clause");
         List<SortExpression> sortKeys = SortExpression.getItems(node.getOrderBy()).stream()
                 .map(item -> SortAnalyzer.analyzeSortKey(item, body.getSymbols(), sortScope))

@@ -76,6 +76,13 @@ public final class RelationAnalyzer {
         };
     }
 
+    /** Analyzes the body of a query or an operand of a set operation, where {@code TABLE t} stands for {@code SELECT * FROM t}. */
+    static Relation analyzeQueryBody(Node node, Scope scope, AnalysisContext context) {
+        Relation body = analyzeRelation(node, scope, context);
+        context.getNames().inputs().addAllColumns(body, List.of());
+        return body;
+    }
+
     public static Relation applyAlias(Relation relation, AliasedRelation node) {
         return applyAlias(
                 relation, node.getAlias(), node.getColumnNames() == null ? List.of() : node.getColumnNames(), node);
@@ -139,6 +146,7 @@ public final class RelationAnalyzer {
         context.addRelations(1, node);
         TableName name = TableName.resolve(node.getName(), context.getNames().session(), node);
         var table = context.findTable(name, version, node);
+        RestrictionAnalyzer.recordRead(name, table.isPresent(), context);
         if (table.isPresent()) {
             return scanTable(name, table.get(), context);
         }

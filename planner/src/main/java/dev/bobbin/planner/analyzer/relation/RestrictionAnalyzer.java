@@ -7,6 +7,7 @@ import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.error.Redaction;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.session.ConnectorProperties;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.plan.expression.Expression;
@@ -16,9 +17,12 @@ import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.ExpressionScope;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
+import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
 import dev.bobbin.planner.analyzer.scope.Field;
+import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.analyzer.scope.Scope;
+import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.metadata.TableRestriction;
 import dev.bobbin.planner.metadata.TableRestriction.RuleExpression;
@@ -27,6 +31,7 @@ import io.trino.sql.tree.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -44,6 +49,31 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
                 .findRestriction(name)
                 .map(new RestrictionAnalyzer(name, source, context)::applyRestriction)
                 .orElse(source);
+    }
+
+    /**
+     * Records a reference to {@code name} in the inputs of the enclosing text. It refuses the session properties that could map the
+     * hidden values of a table to its visible columns.
+     */
+    static void recordRead(TableName name, boolean isTable, AnalysisContext context) {
+        Metadata metadata = context.getResolver().metadata();
+        DefinitionInputs inputs = context.getNames().inputs();
+        inputs.addRelation(metadata.isDeniedToUser(name));
+        Set<String> properties = ConnectorProperties.listReadValues(context.getSession(), name.catalog())
+                .keySet();
+        if (isTable && !properties.isEmpty()) {
+            String reason = "depends on the session properties %s. Reset them".formatted(properties);
+            if (!metadata.canReadDirectly(name) && !context.getNames().insideRule() && !metadata.isDeniedToUser(name)) {
+                throw createDeviationError("The restriction of table " + name, reason);
+            }
+            inputs.addDeviation(reason);
+        }
+    }
+
+    static BobbinException createDeviationError(String subject, String deviation) {
+        return new BobbinException(
+                StandardErrorCode.PERMISSION_DENIED,
+                "Access Denied: %s cannot be applied, because it %s".formatted(subject, deviation));
     }
 
     private Relation applyRestriction(TableRestriction restriction) {
@@ -68,6 +98,7 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
             String column = requireNonNull(field.name());
             if (restriction.isDenied(column)) {
                 deniedFields.add(copyField(field, true));
+                context.getNames().inputs().addDeniedColumn(column.toLowerCase(Locale.ROOT));
             } else {
                 allowedFields.add(copyField(field, false));
                 values.add(restriction
@@ -91,10 +122,11 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
         List<ColumnReference> symbols = Stream.concat(allowedFields.stream(), deniedFields.stream())
                 .map(Field::symbol)
                 .toList();
-        return new Relation(
-                new AnalyzedNode.SecureView(new AnalyzedNode.Project(rows, symbols, values)),
-                allowedFields,
-                deniedFields);
+        AnalyzedNode result = new AnalyzedNode.SecureView(new AnalyzedNode.Project(rows, symbols, values));
+        if (restriction.filter() != null || !restriction.masks().isEmpty()) {
+            context.getNames().inputs().addRestrictedRelation(result);
+        }
+        return new Relation(result, allowedFields, deniedFields);
     }
 
     private void checkRequiredColumns(TableRestriction restriction) {
@@ -126,11 +158,20 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
         if (context.getNames().enclosingViews().contains(name)) {
             throw new BobbinException(errorCode, "%s of table %s is recursive".formatted(subject, name));
         }
-        Node node = rule.parseExpression();
+        NameContext names = context.getNames().enterRule(name, rule.user());
+        Expression expression = analyzeText(rule.parseExpression(), names, type, errorCode, subject);
+        Optional<String> deviation = DeviationFinder.findInRule(expression, names.inputs(), context);
+        if (deviation.isPresent()) {
+            throw createDeviationError("%s of table %s".formatted(subject, name), deviation.get());
+        }
+        return expression;
+    }
+
+    private Expression analyzeText(Node node, NameContext names, Type type, ErrorCode errorCode, String subject) {
         ExpressionScope scope = ExpressionScope.of(context, Scope.createRoot().withRelation(source), subject);
         try {
             return context.analyzeWithNames(
-                    context.getNames().enterRule(name, rule.user()),
+                    names,
                     () -> ExpressionFactory.coerce(ExpressionAnalyzer.analyze(node, scope), type, node, subject));
         } catch (BobbinException e) {
             // The message can quote the rule, and name what the user cannot read.

@@ -50,6 +50,13 @@ record SelectItem(Node node, @Nullable String name, Expression expression, Field
         Expression expression = ExpressionAnalyzer.analyze(node, scope);
         QualifiedName reference = NameAnalyzer.findQualifiedName(node);
         Field field = reference == null ? null : scope.names().findField(reference.getParts(), node);
+        if (field != null && node instanceof Identifier && scope.names().isOuterField(field)) {
+            scope.context()
+                    .getNames()
+                    .inputs()
+                    .addDeviation(
+                            "has a sub-query that selects an unqualified column of an enclosing query, as after a column is renamed");
+        }
         String name = column.getAlias()
                 .map(Identifier::getValue)
                 .orElse(
@@ -68,6 +75,7 @@ record SelectItem(Node node, @Nullable String name, Expression expression, Field
             if (inputFields.isEmpty()) {
                 throw createError(COLUMN_NOT_FOUND, node, "SELECT * not allowed in queries without FROM clause");
             }
+            recordAllColumns(List.of(), scope);
             return convertFields(inputFields, node);
         }
         Node target = node.getTarget().get();
@@ -76,6 +84,7 @@ record SelectItem(Node node, @Nullable String name, Expression expression, Field
             List<String> parts = name.getParts();
             List<Field> fields = scope.names().findRelationFields(parts);
             if (!fields.isEmpty()) {
+                recordAllColumns(parts, scope);
                 return convertFields(fields, node);
             }
             if (IntStream.rangeClosed(1, parts.size())
@@ -95,6 +104,12 @@ record SelectItem(Node node, @Nullable String name, Expression expression, Field
                         ExpressionFactory.createFieldAccess(source, index),
                         null))
                 .toList();
+    }
+
+    private static void recordAllColumns(List<String> prefix, ExpressionScope scope) {
+        scope.names()
+                .findRelation(prefix)
+                .ifPresent(relation -> scope.context().getNames().inputs().addAllColumns(relation, prefix));
     }
 
     /** Adds {@code row} to the columns that are computed before the SELECT list, so that all fields are of one value. */

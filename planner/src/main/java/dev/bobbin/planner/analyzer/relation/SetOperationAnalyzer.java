@@ -40,7 +40,7 @@ final class SetOperationAnalyzer {
         };
         List<Relation> inputs = new ArrayList<>();
         for (Node input : node.getRelations()) {
-            inputs.add(RelationAnalyzer.analyzeRelation(input, scope, context));
+            inputs.add(RelationAnalyzer.analyzeQueryBody(input, scope, context));
         }
         if (node.getCorresponding().isPresent()) {
             inputs = selectCorrespondingColumns(inputs, node.getCorresponding().get());

@@ -31,6 +31,7 @@ import dev.bobbin.spi.View;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /** Replaces a view by its query, which is analyzed anew against the present tables. */
@@ -53,6 +54,12 @@ public final class ViewAnalyzer {
         int privilegedReadCount = context.getPrivilegedReadCount();
         Relation relation = context.analyzeWithNames(inner, () -> analyzeText(name, view, node, context));
         boolean readsHiddenTables = context.getPrivilegedReadCount() > privilegedReadCount;
+        Optional<String> deviation = inner.inputs().readsDeniedRelation()
+                ? DeviationFinder.findInView(relation.node(), inner.inputs(), context)
+                : Optional.empty();
+        if (deviation.isPresent()) {
+            throw RestrictionAnalyzer.createDeviationError("The query of view " + name, deviation.get());
+        }
         List<Column> actual = relation.getColumns();
         List<Type> types = Streams.zip(
                         actual.stream(),
@@ -63,6 +70,15 @@ public final class ViewAnalyzer {
                 .flatMap(Optional::stream)
                 .toList();
         if (types.size() != actual.size() || types.size() != view.columns().size()) {
+            if (view.columns().stream()
+                    .anyMatch(column ->
+                            inner.inputs().isDeniedColumn(column.name().toLowerCase(Locale.ROOT)))) {
+                throw createError(
+                        StandardErrorCode.PERMISSION_DENIED,
+                        node,
+                        "Access Denied: view '%s' returns a denied column",
+                        name);
+            }
             throw createError(
                     VIEW_IS_STALE,
                     node,

@@ -14,8 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param session has the default catalog and schema
  * @param enclosingViews outermost first, with the tables whose row filter or mask is being analyzed
  * @param insideRule whether a row filter or a mask encloses the names, also through views
+ * @param inputs those of the innermost text
  */
-public record NameContext(TableResolver resolver, Session session, List<TableName> enclosingViews, boolean insideRule) {
+public record NameContext(
+        TableResolver resolver,
+        Session session,
+        List<TableName> enclosingViews,
+        boolean insideRule,
+        DefinitionInputs inputs) {
+    NameContext(TableResolver resolver, Session session, List<TableName> enclosingViews, boolean insideRule) {
+        this(resolver, session, enclosingViews, insideRule, new DefinitionInputs());
+    }
 
     /**
      * A view never inherits the rights of an enclosing view's owner, or whoever can replace it could use them.
@@ -23,7 +32,7 @@ public record NameContext(TableResolver resolver, Session session, List<TableNam
      * @param owner null for a view that has only the user's rights
      */
     public NameContext enterView(TableName view, Session viewSession, @Nullable String owner) {
-        return enterRelation(view, viewSession, resolver.metadata().withGrantor(owner), insideRule);
+        return enterRelation(view, viewSession, resolver.metadata().withGrantor(owner), insideRule, inputs.enterView());
     }
 
     /**
@@ -36,11 +45,16 @@ public record NameContext(TableResolver resolver, Session session, List<TableNam
                 table,
                 session.withSchema(table.catalog(), table.schema()),
                 resolver.metadata().withReader(user),
-                true);
+                true,
+                inputs.enterRule());
     }
 
     private NameContext enterRelation(
-            TableName name, Session innerSession, Metadata metadata, boolean innerInsideRule) {
+            TableName name,
+            Session innerSession,
+            Metadata metadata,
+            boolean innerInsideRule,
+            DefinitionInputs innerInputs) {
         return new NameContext(
                 new TableResolver(metadata),
                 innerSession,
@@ -48,6 +62,7 @@ public record NameContext(TableResolver resolver, Session session, List<TableNam
                         .addAll(enclosingViews)
                         .add(name)
                         .build(),
-                innerInsideRule);
+                innerInsideRule,
+                innerInputs);
     }
 }

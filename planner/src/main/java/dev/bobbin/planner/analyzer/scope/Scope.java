@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class Scope {
     private final Map<List<Object>, Expression> subqueryExpressions = new HashMap<>();
 
     private @Nullable WrittenExpressions writtenExpressions;
+    private @Nullable Relation relation;
 
     private Scope(
             @Nullable Scope parent,
@@ -63,6 +65,7 @@ public final class Scope {
 
     public Scope withRelation(Relation relation) {
         Scope scope = withFields(relation.fields());
+        scope.relation = relation;
         relation.hiddenFields()
                 .forEach(field -> scope.fieldsByName.put(requireNonNull(field.getLowerCaseName()), field));
         return scope;
@@ -132,6 +135,28 @@ public final class Scope {
             }
         }
         return null;
+    }
+
+    /** Returns whether {@code field}, which a lookup has returned, is not from the nearest FROM clause, but from one of an enclosing query. */
+    public boolean isOuterField(Field field) {
+        for (Scope scope = this;
+                scope != null && !scope.fieldsByName.containsEntry(field.getLowerCaseName(), field);
+                scope = scope.parent) {
+            if (scope.relation != null && !scope.fields.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the nearest FROM clause that has a column of a relation with the name {@code prefix}. */
+    public Optional<Relation> findRelation(List<String> prefix) {
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            if (scope.relation != null && scope.fields.stream().anyMatch(field -> field.hasQualifier(prefix))) {
+                return Optional.of(scope.relation);
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns the columns of the nearest relation that has the lower-case name {@code prefix}, or none. */

@@ -1,0 +1,10 @@
+# Renaming a table or a column ended its rule
+
+- **Found by:** A review of the limits in the manual.
+- **Symptom:** After `ALTER TABLE ... RENAME`, a wider rule below applied to a filtered or denied table. A renamed `optional` column lost its
+  mask.
+- **Cause:** Rules match names.
+- **Fix:** The rename is refused until the rule has the new name, unless no later rule could grant all of the renamed table.
+- **Failed attempts:** None.
+- **Cost:** A tool that swaps tables by renames, as dbt does, needs its temporary names in the rule. Renames by other engines are not seen.
+- **Test:** `RuleMeaningTest.renameThatLiftsARuleIsRefused` and `renameThatLiftsNoRuleIsAllowed`.

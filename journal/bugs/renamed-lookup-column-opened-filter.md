@@ -1,0 +1,11 @@
+# Renaming a column of a lookup table opened a row filter
+
+- **Found by:** An independent tester of login and access rules.
+- **Symptom:** After `user_regions.region` was renamed, the manual's example filter showed all rows. A view with that condition did the same.
+- **Cause:** The lost name resolved to the filtered table, as SQL's scoping has it.
+- **Fix:** In a rule, a sub-query that reads a table must qualify outer columns. Views correlate without qualifiers too often for that, so a view
+  of a denied table is refused in the two forms that such a rename leaves: a sub-query that selects an unqualified outer column, and a column
+  that is compared with itself.
+- **Failed attempts:** None.
+- **Cost:** A rule with an unqualified outer column fails until it is qualified. Other forms in views are not detected.
+- **Test:** `RuleMeaningTest.conditionWithADeniedRenamedOrFilteredInputIsRefused`.
