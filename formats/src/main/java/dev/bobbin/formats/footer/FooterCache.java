@@ -12,7 +12,10 @@ import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.formats.orc.OrcFooters;
 import dev.bobbin.formats.parquet.ChunkIndexes;
 import dev.bobbin.formats.parquet.ParquetFooter;
+import dev.bobbin.spi.io.LoadLocks;
 import dev.bobbin.spi.io.PrefetchQueue;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The Parquet and ORC footers that this process has read, by file version. */
@@ -20,7 +23,7 @@ public final class FooterCache {
     private static final int BYTES_PER_CHUNK = 128;
     private static final int BYTES_PER_CHUNK_INDEXES = 48;
     private static final int BYTES_PER_FILE = 512;
-    private static final int HEAP_DIVISOR = 32;
+    private static final long MAX_WEIGHT_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
     /**
      * The footer of a file as the storage has it now.
@@ -38,14 +41,18 @@ public final class FooterCache {
     private record Entry(CurrentFile file, long checkNanos) {}
 
     private final Cache<Key, Entry> footers = Caffeine.newBuilder()
-            .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_DIVISOR)
-            .weigher((Key _, Entry entry) -> estimateSizeBytes(entry.file().footer()))
+            .maximumWeight(MAX_WEIGHT_BYTES)
+            // Every footer must fit, or each split of its file would hold a copy.
+            .weigher((Key _, Entry entry) -> (int) Math.min(
+                    MAX_WEIGHT_BYTES / 2, estimateSizeBytes(entry.file().footer())))
             .executor(Runnable::run)
             .build();
 
     /** The footers that {@link #footers} may have evicted, but that a table still refers to. */
     private final Cache<FileEntry, ParquetFooter> retainedFooters =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
+    private final LoadLocks<Key> loadLocks = new LoadLocks<>();
 
     /** Like {@link #getFooter}, and finds the footer again for as long as the caller refers to it. */
     public ParquetFooter getRetainedFooter(FileStorage storage, FileEntry entry) {
@@ -65,14 +72,26 @@ public final class FooterCache {
     /** @param importId for an {@code entry} without a version, tells apart the files that have had its location and size */
     public ParquetFooter getFooter(FileStorage storage, FileEntry entry, long importId) {
         Key key = new Key(entry, importId, null);
+        return getEntry(
+                        key,
+                        _ -> true,
+                        _ -> new Entry(new CurrentFile(entry, entry.version(), readFooter(storage, entry)), 0))
+                .file()
+                .footer();
+    }
+
+    /** The splits of a file share one load, while the footers of a large table load in parallel. {@code loader} gets the invalid entry. */
+    private Entry getEntry(Key key, Predicate<Entry> isValid, Function<@Nullable Entry, Entry> loader) {
         Entry cached = footers.getIfPresent(key);
-        if (cached != null) {
-            return cached.file().footer();
+        if (cached != null && isValid.test(cached)) {
+            return cached;
         }
-        // Reading outside the cache's lock lets the footers of a large table load in parallel.
-        ParquetFooter footer = readFooter(storage, entry);
-        footers.put(key, new Entry(new CurrentFile(entry, entry.version(), footer), 0));
-        return footer;
+        return loadLocks.callLocked(key, () -> {
+            Entry previous = footers.getIfPresent(key);
+            Entry entry = previous != null && isValid.test(previous) ? previous : loader.apply(previous);
+            footers.put(key, entry);
+            return entry;
+        });
     }
 
     /**
@@ -82,10 +101,14 @@ public final class FooterCache {
     public CurrentFile getCurrentFile(FileStorage storage, FileEntry entry, long importId) {
         Key key = new Key(entry, importId, storage);
         long scanStartNanos = PrefetchQueue.getCurrentSplit().getScanStartNanos();
-        Entry cached = footers.getIfPresent(key);
-        if (cached != null && cached.checkNanos() - scanStartNanos > 0) {
-            return cached.file();
-        }
+        return getEntry(
+                        key,
+                        cached -> cached.checkNanos() - scanStartNanos > 0,
+                        cached -> checkFile(storage, entry, cached))
+                .file();
+    }
+
+    private static Entry checkFile(FileStorage storage, FileEntry entry, @Nullable Entry cached) {
         long checkNanos = System.nanoTime();
         boolean isLocal = LocalStorage.findPath(entry.location()).isPresent();
         String version = "";
@@ -103,8 +126,7 @@ public final class FooterCache {
                         file.getEntry(), isLocal ? version : file.getEntry().version(), footer);
             }
         }
-        footers.put(key, new Entry(current, checkNanos));
-        return current;
+        return new Entry(current, checkNanos);
     }
 
     /** Reads a footer without caching it. */

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.formats.orc.stream.OrcCodec;
 import dev.bobbin.formats.orc.stream.OrcStream;
+import dev.bobbin.formats.parquet.FooterMemory;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.page.ParquetErrors;
 import java.util.ArrayList;
@@ -51,10 +52,17 @@ public final class OrcFooters {
         checkFormat(postscriptOffset > 0, "the postscript's length exceeds the file's");
         file.read(postscriptOffset, postscriptBytes, 0, postscriptBytes.length);
         OrcProto.PostScript postscript = parseMessage(OrcProto.PostScript.parser(), postscriptBytes);
-        OrcCodec codec = getCodec(postscript);
         checkFormat(
                 Math.max(postscript.getFooterLength(), postscript.getMetadataLength()) <= MAX_SECTION_BYTES,
                 "the footer's length exceeds " + MAX_SECTION_BYTES);
+        return FooterMemory.callReserved(
+                file.getEntry(),
+                postscript.getFooterLength() + postscript.getMetadataLength(),
+                () -> readSections(file, postscript, postscriptOffset));
+    }
+
+    private static ParquetFooter readSections(InputFile file, OrcProto.PostScript postscript, long postscriptOffset) {
+        OrcCodec codec = getCodec(postscript);
         long footerOffset = postscriptOffset - postscript.getFooterLength();
         byte[] metadataBytes = new OrcStream(
                         file,

@@ -97,26 +97,35 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
 
     public static ParquetFooter read(InputFile file) {
         try {
-            ByteRange footer = readFooterBytes(file);
-            long contentHash = XxHash64JavaHasher.hash(footer.data(), footer.start(), footer.length(), 0);
-            boolean hasChecksums = ThriftChecksum.isPresent(footer);
-            checkFormat(!hasChecksums || ThriftChecksum.isValid(footer), "the footer does not match its checksum");
-            FileMetaData metadata = parseMetadata(footer);
-            if (metadata.isSetEncryption_algorithm()) {
-                throw new ParquetErrors.UnsupportedFeatureException("encryption");
-            }
-            if (String.valueOf(metadata.created_by).startsWith("fastparquet")) {
-                // With has_nulls="infer", it omits the repetition of a column that cannot be null.
-                metadata.schema.stream()
-                        .filter(element -> !element.isSetRepetition_type())
-                        .forEach(element -> element.setRepetition_type(FieldRepetitionType.REQUIRED));
-            }
-            ParquetField.Struct schema = SCHEMAS.intern(SchemaParser.parse(metadata.schema));
-            return new ParquetFooter(
-                    schema, toRowGroups(metadata, file.getEntry().sizeBytes(), hasChecksums), contentHash);
+            byte[] tail = readTail(file, (int) Math.min(file.getEntry().sizeBytes(), TAIL_READ_BYTES));
+            int length = getFooterLength(tail, file.getEntry().sizeBytes());
+            return FooterMemory.callReserved(file.getEntry(), length, () -> {
+                byte[] bytes = length > tail.length - TRAILER_BYTES ? readTail(file, length + TRAILER_BYTES) : tail;
+                return parseFooter(
+                        file,
+                        new ByteRange(bytes, bytes.length - TRAILER_BYTES - length, bytes.length - TRAILER_BYTES));
+            });
         } catch (RuntimeException e) {
             throw ParquetErrors.describeFailure(file.getEntry(), "footer", e);
         }
+    }
+
+    private static ParquetFooter parseFooter(InputFile file, ByteRange footer) {
+        long contentHash = XxHash64JavaHasher.hash(footer.data(), footer.start(), footer.length(), 0);
+        boolean hasChecksums = ThriftChecksum.isPresent(footer);
+        checkFormat(!hasChecksums || ThriftChecksum.isValid(footer), "the footer does not match its checksum");
+        FileMetaData metadata = parseMetadata(footer);
+        if (metadata.isSetEncryption_algorithm()) {
+            throw new ParquetErrors.UnsupportedFeatureException("encryption");
+        }
+        if (String.valueOf(metadata.created_by).startsWith("fastparquet")) {
+            // With has_nulls="infer", it omits the repetition of a column that cannot be null.
+            metadata.schema.stream()
+                    .filter(element -> !element.isSetRepetition_type())
+                    .forEach(element -> element.setRepetition_type(FieldRepetitionType.REQUIRED));
+        }
+        ParquetField.Struct schema = SCHEMAS.intern(SchemaParser.parse(metadata.schema));
+        return new ParquetFooter(schema, toRowGroups(metadata, file.getEntry().sizeBytes(), hasChecksums), contentHash);
     }
 
     /** Returns the top-level fields with the types of {@link ParquetField#getType(BitSet)}. {@code file} is the footer's, for error messages. */
@@ -130,10 +139,8 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
         }
     }
 
-    private static ByteRange readFooterBytes(InputFile file) {
-        long fileSize = file.getEntry().sizeBytes();
+    private static int getFooterLength(byte[] tail, long fileSize) {
         checkFormat(fileSize >= MAGIC.length() + TRAILER_BYTES, "it is too short" + NOT_PARQUET);
-        byte[] tail = readTail(file, (int) Math.min(fileSize, TAIL_READ_BYTES));
         String magic = new String(tail, tail.length - MAGIC.length(), MAGIC.length(), US_ASCII);
         if (magic.equals(ENCRYPTED_MAGIC)) {
             throw new ParquetErrors.UnsupportedFeatureException("encryption");
@@ -141,10 +148,7 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
         checkFormat(magic.equals(MAGIC), "it does not end in PAR1" + NOT_PARQUET);
         int length = LittleEndian.getInt(tail, tail.length - TRAILER_BYTES);
         checkFormat(length > 0 && length <= fileSize - TRAILER_BYTES, "the footer's length exceeds the file's");
-        if (length > tail.length - TRAILER_BYTES) {
-            tail = readTail(file, length + TRAILER_BYTES);
-        }
-        return new ByteRange(tail, tail.length - TRAILER_BYTES - length, tail.length - TRAILER_BYTES);
+        return length;
     }
 
     private static FileMetaData parseMetadata(ByteRange footer) {

@@ -4,6 +4,7 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.spi.ConnectorErrorCode;
+import java.util.concurrent.CancellationException;
 
 /** Turns the failures of decoding into errors that name the file. */
 public final class ParquetErrors {
@@ -57,6 +58,7 @@ public final class ParquetErrors {
         String source = "%s file %s (%s)".formatted(formatName, file.location(), part);
         return switch (failure) {
             case BobbinException known -> known;
+            case CancellationException cancellation -> throw cancellation;
             case UnsupportedFeatureException _ ->
                 new BobbinException(
                         StandardErrorCode.NOT_SUPPORTED,

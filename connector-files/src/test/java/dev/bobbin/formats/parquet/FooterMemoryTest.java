@@ -1,0 +1,78 @@
+package dev.bobbin.formats.parquet;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.bobbin.filesystem.FileEntry;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.formats.footer.FooterCache;
+import dev.bobbin.spi.io.ParallelLoader;
+import dev.bobbin.testkit.DuckDb;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FooterMemoryTest {
+    private static final Duration READ_TIME = Duration.ofMillis(100);
+
+    private final LocalStorage storage = new LocalStorage();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void theSplitsOfAFileShareOneRead() throws IOException {
+        Path file = directory.resolve("a.parquet");
+        DuckDb.writeParquet(file, "SELECT 1 AS id", "");
+        AtomicInteger openCount = new AtomicInteger();
+        FileStorage slowStorage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            openCount.incrementAndGet();
+            Uninterruptibles.sleepUninterruptibly(READ_TIME);
+            return method.invoke(storage, arguments);
+        });
+        FooterCache cache = new FooterCache();
+        List<FileEntry> splits = Collections.nCopies(16, storage.describeFile(file.toString()));
+        assertThat(ParallelLoader.loadAll(splits, entry -> cache.getFooter(slowStorage, entry)))
+                .hasSize(16);
+        assertThat(openCount).hasValue(1);
+    }
+
+    @Test
+    void largeFootersAreReadInTurn() {
+        AtomicInteger readerCount = new AtomicInteger();
+        List<FileEntry> files = Collections.nCopies(4, new FileEntry("a.parquet", 0, ""));
+        assertThat(ParallelLoader.loadAll(
+                        files,
+                        file -> FooterMemory.callReserved(
+                                file, Runtime.getRuntime().maxMemory() / 100, () -> {
+                                    int count = readerCount.incrementAndGet();
+                                    Uninterruptibles.sleepUninterruptibly(READ_TIME);
+                                    readerCount.decrementAndGet();
+                                    return count;
+                                })))
+                .containsOnly(1);
+    }
+
+    @Test
+    void refusesAFooterThatTheHeapCannotHold() throws IOException {
+        int length = Math.toIntExact(Runtime.getRuntime().maxMemory() / 20);
+        Path file = directory.resolve("a.parquet");
+        try (RandomAccessFile sparseFile = new RandomAccessFile(file.toFile(), "rw")) {
+            sparseFile.seek(length);
+            sparseFile.writeInt(Integer.reverseBytes(length));
+            sparseFile.write("PAR1".getBytes(US_ASCII));
+        }
+        assertThatThrownBy(() -> FooterCache.readFooter(storage, storage.describeFile(file.toString())))
+                .hasMessageContaining("this node's heap allows");
+    }
+}
