@@ -76,6 +76,19 @@ class DeltaCatalogTest {
     }
 
     @Test
+    void versionThatIsCommittedAgainAfterARestoreHasAnotherHandle() throws IOException {
+        table.setSchema("long").commitVersion(0);
+        Path undone = table.addFile("a.parquet", "1", "SELECT 999 AS value").commitVersion(1);
+        TableHandle first = Scans.getTable(catalog, "s", "t").getHandle();
+        assertThat(Scans.getTable(table.createCatalog(), "s", "t").getHandle()).isEqualTo(first);
+
+        Files.delete(undone);
+        table.addFile("corrected.parquet", "1", "SELECT 2 AS value").commitVersion(1);
+
+        assertThat(Scans.getTable(catalog, "s", "t").getHandle()).isNotEqualTo(first);
+    }
+
+    @Test
     void readsTheAbsolutePathsOfAShallowClone() throws IOException {
         Path file = table.resolveFile("other.parquet");
         DuckDb.writeParquet(file, "SELECT 1 AS value", "");

@@ -37,6 +37,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One listing of a table's log. Equal listings have equal versions, since the file of a version is never rewritten. */
@@ -69,12 +70,28 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
                         : Map.of()));
         return KernelEngine.translateErrors(location, () -> {
             Snapshot snapshot = loadSnapshot(engine, version);
-            DeltaSchema schema = DeltaSchema.create(location, snapshot);
+            DeltaSchema schema = DeltaSchema.create(location, snapshot, computeCommitStamp(snapshot.getVersion()));
             return new Version(
                     schema,
                     describeTable(snapshot, schema),
                     () -> KernelEngine.translateErrors(location, () -> readFiles(engine, snapshot, schema)));
         });
+    }
+
+    /** A checkpoint or a checksum that is added later counts only if the commit's own file is gone. */
+    private String computeCommitStamp(long version) {
+        String prefix = String.format(Locale.ROOT, "/%020d.", version);
+        List<FileEntry> files = logFiles.stream()
+                .filter(file -> file.location().contains(DIRECTORY_NAME + prefix))
+                .toList();
+        List<FileEntry> commits = files.stream()
+                .filter(file -> file.location().endsWith(prefix + "json"))
+                .toList();
+        return (commits.isEmpty() ? files : commits)
+                .stream()
+                        .map(file -> file.sizeBytes() + " " + file.version())
+                        .sorted()
+                        .collect(Collectors.joining(","));
     }
 
     private Snapshot loadSnapshot(KernelEngine engine, @Nullable TableVersion version) {

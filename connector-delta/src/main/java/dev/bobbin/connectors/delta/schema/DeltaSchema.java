@@ -12,12 +12,14 @@ import java.util.Set;
 /**
  * One version of a table, without its files. It is the payload of the table's handle.
  *
+ * @param commitStamp identifies the files of the commit, since a log that is restored from a backup uses its version numbers again
  * @param mappings one for each of {@code columns}
  */
 public record DeltaSchema(
         String location,
         String tableId,
         long version,
+        String commitStamp,
         List<Column> columns,
         List<FieldMapping> mappings,
         List<Column> partitionColumns) {
@@ -35,7 +37,7 @@ public record DeltaSchema(
             "variantShredding",
             "variantShredding-preview");
 
-    public static DeltaSchema create(String location, Snapshot snapshot) {
+    public static DeltaSchema create(String location, Snapshot snapshot, String commitStamp) {
         for (String feature : snapshot.getProtocol().getReaderFeatures()) {
             checkSupported(READER_FEATURES.contains(feature), location, "the reader feature " + feature);
         }
@@ -54,6 +56,7 @@ public record DeltaSchema(
                 location,
                 snapshot.getMetadata().getId(),
                 snapshot.getVersion(),
+                commitStamp,
                 columns,
                 fields.stream().map(field -> FieldMapping.create(field, mode)).toList(),
                 columns.stream()
