@@ -293,6 +293,19 @@ class QueryIsolationTest {
     }
 
     @Test
+    void taskThatExceedsASmallWorkerIsRetriedOnALargeOne() {
+        cluster.workers.stream().skip(1).forEach(worker -> worker.isSmall = true);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(10_000);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 40, 100));
+
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+        assertThat(client.status.statistics().failedAttemptCount()).isPositive();
+    }
+
+    @Test
     void secondBriefOutageOfAnInputMinutesLaterCostsOnlyTime() {
         SimulatedClient client = cluster.submit(
                 QuerySpec.of(StageSpec.of(0, 1, List.of(), 10), StageSpec.of(1, 1, List.of(0), 180_000)));

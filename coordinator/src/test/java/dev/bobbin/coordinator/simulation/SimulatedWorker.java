@@ -114,6 +114,9 @@ final class SimulatedWorker extends SimulatedProcess {
     /** Whether every attempt fails at once, as on a machine with a broken disk. */
     boolean broken;
 
+    /** Whether the worker registers with half the memory, in which no task fits. */
+    boolean isSmall;
+
     /** Whether the worker sees none of the tables' files. */
     boolean isUnmounted;
 
@@ -225,7 +228,13 @@ final class SimulatedWorker extends SimulatedProcess {
             case AnnounceLeader _ -> {
                 leader = link.client::send;
                 WorkerInfo info = new WorkerInfo(
-                        id, rack, id, 0, cluster.options.threadCount, TASK_MEMORY_BYTES, TASK_MEMORY_BYTES);
+                        id,
+                        rack,
+                        id,
+                        0,
+                        cluster.options.threadCount,
+                        TASK_MEMORY_BYTES / (isSmall ? 2 : 1),
+                        TASK_MEMORY_BYTES);
                 List<QueryId> queryIds = stages.keySet().stream()
                         .map(StageKey::queryId)
                         .distinct()
@@ -505,7 +514,8 @@ final class SimulatedWorker extends SimulatedProcess {
         if (taskIndex == 0 && stage.behavior() == Behavior.USER_ERROR) {
             return createFailure(attemptId, StandardErrorCode.DIVISION_BY_ZERO, null, attempt.durationMillis);
         }
-        if (stage.behavior() == Behavior.ALWAYS_OUT_OF_MEMORY
+        if (isSmall
+                || stage.behavior() == Behavior.ALWAYS_OUT_OF_MEMORY
                 || (stage.behavior() == Behavior.FITS_MEMORY_ALONE
                         && getStartedAttemptIds().stream()
                                         .map(StageKey::of)

@@ -7,6 +7,7 @@ import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -48,8 +49,16 @@ final class MemoryIsolation {
         Predicate<RemoteWorker> reserved =
                 worker -> task.equals(reservations.get(worker)) && !task.hasAttemptOn(worker);
         if (task.isQueued() && reservations.keySet().stream().noneMatch(reserved) && canReserveWorker(task)) {
-            workers.getActive().stream()
-                    .filter(acceptable.and(worker -> !reservations.containsKey(worker)))
+            // A worker that has joined since the query was planned can have less memory than its tasks assume.
+            List<RemoteWorker> candidates =
+                    workers.getActive().stream().filter(acceptable).toList();
+            long maxMemoryBytes = candidates.stream()
+                    .mapToLong(worker -> worker.getInfo().taskMemoryBytes())
+                    .max()
+                    .orElse(0);
+            candidates.stream()
+                    .filter(worker ->
+                            worker.getInfo().taskMemoryBytes() == maxMemoryBytes && !reservations.containsKey(worker))
                     .min(Comparator.comparingLong(worker -> countConflictingAttempts(task, worker)))
                     .ifPresent(worker -> reservations.put(worker, task));
         }
