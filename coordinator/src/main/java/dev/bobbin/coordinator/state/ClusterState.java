@@ -359,9 +359,11 @@ public final class ClusterState {
             case PlanAccepted accepted -> findQuery(accepted.queryId()).ifPresent(query -> query.acceptPlan(accepted));
             case StepPlanned step ->
                 findQuery(step.queryId()).ifPresent(query -> query.addStep(step, epochMillis, effects));
-            case CheckpointAdopted adopted ->
+            case CheckpointAdopted adopted -> {
                 findQuery(adopted.queryId())
                         .ifPresent(query -> adoptCheckpoint(query, adopted.failedQueryId(), epochMillis, effects));
+                adopted.absentObjectIds().forEach(objectId -> updateWinner(objectId, transitions::markAbsent));
+            }
             case CheckpointReleased released ->
                 findQuery(released.queryId()).ifPresent(query -> query.releaseCheckpoint(released.reason(), effects));
             case QueryFinished finished ->

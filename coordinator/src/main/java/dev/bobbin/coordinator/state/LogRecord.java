@@ -124,8 +124,13 @@ public sealed interface LogRecord {
             List<Integer> retainedStageIds)
             implements LargeRecord {}
 
-    /** Admits a query in place of its first step: it continues the stages of {@code failedQueryId}, or fails if that has no checkpoint. */
-    record CheckpointAdopted(QueryId queryId, QueryId failedQueryId) implements QueryRecord {}
+    /**
+     * Admits a query in place of its first step: it continues the stages of {@code failedQueryId}, or fails if that has no checkpoint.
+     *
+     * @param absentObjectIds the objects to which {@link WinnerAbsent} then applies
+     */
+    record CheckpointAdopted(QueryId queryId, QueryId failedQueryId, List<AttemptId> absentObjectIds)
+            implements QueryRecord {}
 
     /** Frees the stages and the written files that a failed query has kept. */
     record CheckpointReleased(QueryId queryId, String reason) implements QueryRecord {}

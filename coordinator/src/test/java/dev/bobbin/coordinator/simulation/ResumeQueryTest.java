@@ -12,6 +12,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.TaskId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.stage.FileFingerprint;
+import dev.bobbin.spool.SpoolEndpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -99,6 +100,27 @@ class ResumeQueryTest {
 
         assertThat(resumed.failure).isNull();
         assertThat(resumed.status.statistics().recomputedTaskCount()).isBetween(1, TASK_COUNT);
+    }
+
+    @Test
+    void lostResultOfACheckpointIsRecomputedRightAfterAFailover() {
+        options.spoolNodeCount = 4;
+        options.rackCount = 4;
+        startCluster();
+        SimulatedClient failed = runUntilTimeLimit(QuerySpec.createChain(1, TASK_COUNT, 1000), 9000);
+        List<SpoolEndpoint> replicas =
+                getQuery(failed).getStage(0).getWinners().getFirst().replicas();
+        cluster.spoolNodes.stream()
+                .filter(node ->
+                        replicas.stream().anyMatch(replica -> replica.nodeId().equals(node.id)))
+                .forEach(node -> node.crash(true));
+        cluster.events.runFor(20_000);
+        cluster.log.getLeader().crash(true);
+
+        SimulatedClient resumed = resumeUntilDone(failed, SESSION);
+
+        assertThat(resumed.failure).isNull();
+        assertThat(resumed.status.statistics().recomputedTaskCount()).isPositive();
     }
 
     @Test

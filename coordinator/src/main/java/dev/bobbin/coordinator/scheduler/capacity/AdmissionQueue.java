@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Admits planned queries when their group is below its limits and the spool can hold their reservation. */
 public final class AdmissionQueue {
@@ -26,8 +27,8 @@ public final class AdmissionQueue {
      */
     private record SpaceWait(Set<QueryRun> blockingQueries, long deadlineMillis) {}
 
-    /** @param record admits the query */
-    private record Request(LogRecord record, long estimatedBytes) {}
+    /** @param record creates the record that admits the query */
+    private record Request(Supplier<LogRecord> record, long estimatedBytes) {}
 
     private final LeaderContext context;
     private final LiveQueries queries;
@@ -51,8 +52,8 @@ public final class AdmissionQueue {
         this.endedQueries = endedQueries;
     }
 
-    /** @param record the query's first step, or its adoption of a checkpoint */
-    public void add(QueryRun run, LogRecord record, long estimatedBytes) {
+    /** @param record gives the query's first step, or its adoption of a checkpoint, at the admission */
+    public void add(QueryRun run, Supplier<LogRecord> record, long estimatedBytes) {
         run.enterPhase(QueryRun.Phase.QUEUED);
         requests.put(run, new Request(record, estimatedBytes));
         requestAdmission();
@@ -116,7 +117,7 @@ public final class AdmissionQueue {
                                 awaitingCapacity.add(run);
                                 waitForSpace(run, deficit);
                             },
-                            () -> admitQuery(run, request.record(), estimatedBytes));
+                            () -> admitQuery(run, request.record().get(), estimatedBytes));
         }
     }
 

@@ -8,6 +8,7 @@ import dev.bobbin.coordinator.scheduler.capacity.EndedQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.query.StatementQuota;
+import dev.bobbin.coordinator.scheduler.spool.SpoolNodes;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.HeapSizes;
 import dev.bobbin.coordinator.state.LogRecord;
@@ -20,9 +21,11 @@ import dev.bobbin.coordinator.state.LogRecord.StepPlanned;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.stage.PlanningLimits;
+import dev.bobbin.spool.SavedObject;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -38,6 +41,7 @@ public final class StatementStarter {
     private final AdmissionQueue admissionQueue;
     private final EndedQueries endedQueries;
     private final StatementQuota quota;
+    private final SpoolNodes spoolNodes;
     private final Set<QueryRun> queriesToPlan = new LinkedHashSet<>();
     private final Set<QueryRun> queriesAwaitingLimits = new LinkedHashSet<>();
 
@@ -46,7 +50,9 @@ public final class StatementStarter {
             QueryPlanning planning,
             AdmissionQueue admissionQueue,
             EndedQueries endedQueries,
-            StatementQuota quota) {
+            StatementQuota quota,
+            SpoolNodes spoolNodes) {
+        this.spoolNodes = spoolNodes;
         this.quota = quota;
         this.context = context;
         this.planning = planning;
@@ -157,7 +163,23 @@ public final class StatementStarter {
         }
         long estimatedBytes =
                 Objects.requireNonNull(failed.orElseThrow().getAdmission()).reservedBytes();
-        return () -> admissionQueue.add(run, new CheckpointAdopted(run.getId(), failedQueryId), estimatedBytes);
+        return () -> admissionQueue.add(
+                run,
+                () -> new CheckpointAdopted(run.getId(), failedQueryId, listAbsentResults(failed.orElseThrow())),
+                estimatedBytes);
+    }
+
+    /**
+     * A checkpoint is not repaired, and the result of a finished query is not recomputed. So these objects are not awaited, as they would be
+     * after a failover, during which the remaining tasks could finish.
+     */
+    private List<AttemptId> listAbsentResults(Query failed) {
+        return failed.getStages().stream()
+                .filter(failed::isResultStage)
+                .flatMap(stage -> stage.getWinners().stream())
+                .filter(winner -> !spoolNodes.hasReadableReplica(winner))
+                .map(SavedObject::attemptId)
+                .toList();
     }
 
     private void onPlanned(QueryRun run, Supplier<Runnable> preparation) {
@@ -183,7 +205,7 @@ public final class StatementStarter {
                         firstStep,
                         () -> admissionQueue.add(
                                 run,
-                                firstStep,
+                                () -> firstStep,
                                 Objects.requireNonNull(firstStep.admission()).reservedBytes()));
             case QueryPlanning.Resume(QueryId failedQueryId) -> prepareResume(run, failedQueryId);
             case QueryPlanning.NeedsLimits _ ->
