@@ -14,6 +14,7 @@ import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.filesystem.StorageErrors;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.util.Comparator;
@@ -172,8 +173,15 @@ public record DroppedTables(GarbageRecorder garbage) {
                 drop.metadataLocation(),
                 table.isDroppedVersion() ? List.of(entry.location()) : List.of()));
         store.cancelPasses();
-        if (entry.isDue(now)) {
-            otherStores.get().forEach(GarbageStore::cancelPasses);
+        for (GarbageStore other : otherStores.get()) {
+            try {
+                other.cancelPasses();
+            } catch (BobbinException e) {
+                // Within the retention, a pass also notices the undrop by its record or its tombstone.
+                if (entry.isDue(now) && !StorageErrors.isAccessDenied(e)) {
+                    throw e;
+                }
+            }
         }
         if (!store.isIntact(table.recordLocation())) {
             throw createMissingError(table.name());

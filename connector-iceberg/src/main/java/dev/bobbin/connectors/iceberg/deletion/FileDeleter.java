@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 record FileDeleter(
         String catalog,
+        boolean isPurge,
         DeletionPass pass,
         CatalogReferences references,
         DirectoryTables directoryTables,
@@ -139,7 +140,7 @@ record FileDeleter(
                     .orElse(files)
                     .add(file);
         }
-        Set<String> used = others.selectUsed(files);
+        Set<String> used = others.selectUsed(files, user -> resolveMutualRetention(entry, user));
         Set<String> unused = Sets.difference(files, used);
         if (!unused.isEmpty()) {
             references.checkNoneIsBeingImported(unused);
@@ -168,6 +169,18 @@ record FileDeleter(
             warnings.addAll(GarbageRecorder.describeKeptFiles(used, "another table refers to them"));
         }
         return warnings;
+    }
+
+    /** Dropped tables may use each other's files. If a purge of each has had to wait for another, the one of {@code user} takes effect. */
+    private void resolveMutualRetention(Entry entry, ListedRelation user) {
+        Entry userEntry = requireNonNull(user.entry());
+        if (isPurge && entry.header().cause() == Cause.DROP_TABLE) {
+            if (user.store().hasPurgeRequest(userEntry)) {
+                user.store().markDeletion(userEntry);
+                throw new DeletionPass.CanceledPassException();
+            }
+            pass.store().markPurgeRequest(entry);
+        }
     }
 
     private static String describeProtection(String listDirectory) {

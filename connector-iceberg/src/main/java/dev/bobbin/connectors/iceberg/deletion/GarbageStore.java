@@ -13,12 +13,14 @@ import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.LedgerFormat;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Warehouse;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.FileStream;
 import dev.bobbin.filesystem.OutputFile;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -49,6 +51,7 @@ public final class GarbageStore {
     private static final String MARKER_SUFFIX = ".deleting";
     private static final String PENDING_SUFFIX = ".pending";
     private static final String TOMBSTONE_SUFFIX = ".tombstone";
+    private static final String PURGE_SUFFIX = ".purge-requested";
     private static final String PASS_SUFFIX = ".pass";
     static final String CONFIRMATION_SUFFIX = ".confirmed";
 
@@ -77,6 +80,10 @@ public final class GarbageStore {
         /** Returns whether the drop of {@code intent} has never had its record. An operator may remove one later. */
         boolean isPendingDrop(Entry intent) {
             return files.containsKey(intent.location() + PENDING_SUFFIX);
+        }
+
+        boolean hasTombstoneAfter(Listing earlier) {
+            return !getCanceledKeys(earlier.files.keySet()).containsAll(getCanceledKeys(files.keySet()));
         }
 
         List<Entry> listWithoutRecordedIntents() {
@@ -247,6 +254,12 @@ public final class GarbageStore {
         try (OutputFile file = storage.createFile(location)) {
             file.write(bytes, 0, bytes.length);
             file.finish();
+        } catch (BobbinException e) {
+            // Another process may write the same record concurrently.
+            if (!(e.getCause() instanceof FileAlreadyExistsException)
+                    || findRecord(location).isEmpty()) {
+                throw e;
+            }
         }
         // Release 0.4.0 reads no tombstones.
         if (hasTombstone(record.key())) {
@@ -356,6 +369,15 @@ public final class GarbageStore {
         createMarker(entry.location() + MARKER_SUFFIX);
     }
 
+    /** Notes that a purge of the dropped table has failed because another dropped table uses its files. It ends no retention. */
+    void markPurgeRequest(Entry entry) {
+        createMarker(entry.location() + PURGE_SUFFIX);
+    }
+
+    boolean hasPurgeRequest(Entry entry) {
+        return hasFile(entry.location() + PURGE_SUFFIX);
+    }
+
     private void createMarker(String location) {
         new StorageFileIo(storage).createEmptyFileIfMissing(location);
     }
@@ -367,8 +389,11 @@ public final class GarbageStore {
 
     void removeRecord(String location) {
         storage.deleteFiles(List.of(location));
-        storage.deleteFiles(
-                List.of(location + MARKER_SUFFIX, location + CONFIRMATION_SUFFIX, location + PENDING_SUFFIX));
+        storage.deleteFiles(List.of(
+                location + MARKER_SUFFIX,
+                location + CONFIRMATION_SUFFIX,
+                location + PENDING_SUFFIX,
+                location + PURGE_SUFFIX));
     }
 
     boolean hasFile(String location) {

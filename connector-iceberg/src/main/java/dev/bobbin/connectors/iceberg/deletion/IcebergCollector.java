@@ -5,7 +5,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
-import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
@@ -38,7 +37,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +59,7 @@ public final class IcebergCollector implements GarbageCollector {
     private static final Duration MAX_INTERVAL = Duration.ofMinutes(1);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
 
-    private static final int MAX_CANCELED_ROUND_COUNT = 3;
+    private static final int MAX_CANCELED_ROUND_COUNT = 10;
 
     private record Deferral(String reason, long retryNanos) {}
 
@@ -163,7 +161,7 @@ public final class IcebergCollector implements GarbageCollector {
      * @param isWritable tests the other names of a table that has left {@code name} by a rename
      */
     public Purge planPurge(QualifiedName name, Predicate<QualifiedName> isWritable) {
-        List<Entry> entries = records.completeRecords().entries().stream()
+        List<Entry> entries = records.completeRecords(name).entries().stream()
                 .filter(entry -> entry.header().cause().isGarbage())
                 .toList();
         Set<String> uuids = new HashSet<>();
@@ -225,7 +223,7 @@ public final class IcebergCollector implements GarbageCollector {
     public DroppedTables.DroppedTable getLastDrop(QualifiedName name) {
         return calls.call(
                 "find the dropped table " + name,
-                () -> new DroppedTables(recorder).getLastDrop(metastore.get(), records.completeRecords(), name));
+                () -> new DroppedTables(recorder).getLastDrop(metastore.get(), records.completeRecords(name), name));
     }
 
     /** Precedes the commit of an undrop. It throws if the deletion of the table has begun. */
@@ -455,6 +453,7 @@ public final class IcebergCollector implements GarbageCollector {
                     Suppliers.memoize(this::listKnownVersions));
             FileDeleter deleter = new FileDeleter(
                     calls.catalog(),
+                    isPurge,
                     pass,
                     references,
                     new DirectoryTables(
@@ -514,7 +513,7 @@ public final class IcebergCollector implements GarbageCollector {
         retained.stream()
                 .filter(entry -> entry.header().cause() == Cause.IMPORT_FILES)
                 .forEach(entry -> store.findRecord(entry.location()).ifPresent(references::addImport));
-        references.addRelations(listRelations(retained, maxEpochMillis));
+        references.addRelations(listRelations(listing, retained, maxEpochMillis));
         return retained;
     }
 
@@ -522,18 +521,30 @@ public final class IcebergCollector implements GarbageCollector {
         return records.selectRetained(listing, Math.min(store.getClock().readEpochMillis(), maxEpochMillis));
     }
 
-    /** A table that is dropped during the catalog's listing is only in a later listing of the records. */
-    private List<ListedRelation> listRelations(List<Entry> retained, long maxEpochMillis) {
-        FileIO io = new StorageFileIo(storage);
-        Supplier<List<ListedRelation>> reload =
-                () -> listRelations(selectRetained(store.listRecords(), maxEpochMillis), maxEpochMillis);
+    /**
+     * A table that is dropped during the catalog's listing is only in a later listing of the records. If it is also restored before that,
+     * only a new tombstone shows it.
+     *
+     * @param retained of {@code earlier}, which has preceded this call
+     */
+    private List<ListedRelation> listRelations(
+            GarbageStore.Listing earlier, List<Entry> retained, long maxEpochMillis) {
+        Supplier<List<ListedRelation>> reload = () -> {
+            GarbageStore.Listing listing = store.listRecords();
+            return listRelations(listing, selectRetained(listing, maxEpochMillis), maxEpochMillis);
+        };
         List<ListedRelation> relations = new ArrayList<>();
-        listCatalog().forEach(summary -> relations.add(new ListedRelation(calls.catalog(), summary, null, reload, io)));
-        Stream.concat(retained.stream(), selectRetained(store.listRecords(), maxEpochMillis).stream())
+        listCatalog()
+                .forEach(summary -> relations.add(new ListedRelation(calls.catalog(), summary, null, reload, store)));
+        GarbageStore.Listing later = store.listRecords();
+        if (later.hasTombstoneAfter(earlier)) {
+            throw new DeletionPass.CanceledPassException();
+        }
+        Stream.concat(retained.stream(), selectRetained(later, maxEpochMillis).stream())
                 .distinct()
                 .filter(entry -> entry.header().metadataLocation() != null)
                 .forEach(entry -> relations.add(
-                        new ListedRelation(calls.catalog(), entry.header().toSummary(), entry, reload, io)));
+                        new ListedRelation(calls.catalog(), entry.header().toSummary(), entry, reload, store)));
         return relations;
     }
 

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.deletion;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.filesystem.StorageErrors;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,8 +21,16 @@ final class ImportConflicts {
 
     /** Follows the import's record. It cancels the passes that may have missed that record, and throws if a deletion has begun. */
     void excludeDeletions(GarbageStore store) {
-        if (listCandidates(store).isEmpty()) {
-            return;
+        try {
+            if (listCandidates(store).isEmpty()) {
+                return;
+            }
+        } catch (BobbinException e) {
+            // A cluster that may not list the records deletes none of their files.
+            if (StorageErrors.isAccessDenied(e)) {
+                return;
+            }
+            throw e;
         }
         store.cancelPasses();
         for (GarbageStore.Entry entry : listCandidates(store)) {

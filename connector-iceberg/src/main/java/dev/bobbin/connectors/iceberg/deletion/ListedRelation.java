@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
+import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import java.util.List;
 import java.util.function.Supplier;
@@ -11,14 +12,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entry the record that retains it; null if its catalog lists it
  * @param catalog lists that catalog again
- * @param io reads files with that catalog's settings
+ * @param store that of its catalog
  */
 record ListedRelation(
         String catalogName,
         RelationSummary summary,
         GarbageStore.@Nullable Entry entry,
         Supplier<List<ListedRelation>> catalog,
-        FileIO io) {
+        GarbageStore store) {
+    /** Reads files with the settings of the relation's catalog. */
+    FileIO getIo() {
+        return new StorageFileIo(store.getStorage());
+    }
+
     boolean isDropped() {
         return entry != null;
     }

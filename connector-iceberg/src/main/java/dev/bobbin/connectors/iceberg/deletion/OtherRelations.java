@@ -118,7 +118,7 @@ final class OtherRelations {
                     && relation.mayImportFiles()
                     && !listed.isDropped()
                     && !IcebergLocations.allowsDeletion(
-                            MetadataFiles.readMetadata(listed.io(), requireNonNull(relation.metadataLocation())))) {
+                            MetadataFiles.readMetadata(listed.getIo(), requireNonNull(relation.metadataLocation())))) {
                 throw new DeferredDeletionException("the table %s has gc.enabled=false".formatted(relation.name()));
             }
         }
@@ -131,9 +131,10 @@ final class OtherRelations {
     /**
      * Returns those of {@code locations} that another table or view refers to.
      *
+     * @param onRetainedFiles receives the dropped table that defers the deletion
      * @throws DeferredDeletionException if that is unknown, or if only a dropped table refers to one of them
      */
-    Set<String> selectUsed(Collection<String> locations) {
+    Set<String> selectUsed(Collection<String> locations, Consumer<ListedRelation> onRetainedFiles) {
         Set<String> used = new HashSet<>();
         if (locations.isEmpty()) {
             return used;
@@ -162,6 +163,7 @@ final class OtherRelations {
             }
             // The dropped table's own record may never delete these files.
             if (relation.isDropped() && used.size() > usedCount) {
+                onRetainedFiles.accept(relation);
                 throw new DeferredDeletionException(
                         "the dropped table %s uses them until its retention ends, or purge_garbage is called for it"
                                 .formatted(relation.summary().name()));
@@ -179,7 +181,7 @@ final class OtherRelations {
     /** A missing manifest counts as unreadable, since a newer version of the table may have taken over its files. */
     private void forEachFile(ListedRelation listed, Consumer<String> consumer) {
         RelationSummary relation = listed.summary();
-        FileIO io = listed.io();
+        FileIO io = listed.getIo();
         String location = relation.metadataLocation();
         if (!relation.isReadable() || location == null) {
             throw createUnreadableError(relation.name(), null);
@@ -215,9 +217,9 @@ final class OtherRelations {
                     checkIsUnrelated(reloaded, null);
                 } else if (location != null && location.equals(importer.metadataLocation())) {
                     checkIsUnrelated(reloaded, e.getCause());
-                    MetadataFiles.findMetadata(listed.io(), location)
+                    MetadataFiles.findMetadata(listed.getIo(), location)
                             .flatMap(metadata ->
-                                    MetadataFiles.readIfValid(() -> TableFiles.list(metadata, listed.io(), true)))
+                                    MetadataFiles.readIfValid(() -> TableFiles.list(metadata, listed.getIo(), true)))
                             .ifPresent(files -> files.getLevels().forEach(level -> level.forEach(consumer)));
                 } else if (version.isReadable() && Objects.equals(version.uuid(), importer.uuid())) {
                     forEachFileOfImporter(reloaded, consumer, remainingReloadCount - 1);

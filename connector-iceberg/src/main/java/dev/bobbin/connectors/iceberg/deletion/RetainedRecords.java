@@ -7,6 +7,8 @@ import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
+import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -14,14 +16,29 @@ import java.util.function.Supplier;
 
 /** Tells from a catalog's ledger and pending requests which of its garbage records are in effect. */
 record RetainedRecords(CatalogCalls calls, Supplier<Metastore> metastore, GarbageRecorder recorder) {
+    /** The leader of a drop writes its record within this time, unless it is lost or paused. */
+    private static final Duration MIN_INTENT_AGE = Duration.ofSeconds(30);
+
     /** Lists the records, after it has completed those of the changes that the ledger has decided, whose cluster may be lost. */
     GarbageStore.Listing completeRecords() {
+        long maxEpochMillis = recorder.store().getClock().readWallMillis() - MIN_INTENT_AGE.toMillis();
+        return completeRecords(intent -> intent.epochMillis() <= maxEpochMillis);
+    }
+
+    /** Like {@link #completeRecords()}, for a statement that needs every drop of {@code name}. */
+    GarbageStore.Listing completeRecords(QualifiedName name) {
+        return completeRecords(intent -> intent.name().equals(name));
+    }
+
+    private GarbageStore.Listing completeRecords(Predicate<GarbageRecord> includesIntent) {
         GarbageStore store = recorder.store();
         GarbageStore.Listing listing = store.listRecords();
         boolean isChanged = false;
         for (Entry entry : listing.entries()) {
             Cause cause = entry.header().cause();
-            if (!cause.isGarbage() && (cause != Cause.DROP_INTENT || listing.isPendingDrop(entry))) {
+            if (!cause.isGarbage()
+                    && (cause != Cause.DROP_INTENT
+                            || (listing.isPendingDrop(entry) && includesIntent.test(entry.header())))) {
                 Optional<ChangeOutcome> outcome = findOutcome(entry.header().key());
                 outcome.ifPresent(found -> completeRecord(entry, found));
                 isChanged |= outcome.isPresent();

@@ -12,6 +12,7 @@ import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpStatus;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -179,6 +181,51 @@ class IncompleteEvidenceTest extends CatalogFixture {
 
         first.execute(insert);
         assertThat(first.purgeGarbage("t")).isEmpty();
+    }
+
+    @Test
+    void keepsTheFilesOfAnImporterThatIsDroppedAndRestoredDuringTheListing() throws IOException {
+        createImporter(true);
+        lake.execute(lake.prepareDrop("t"));
+        CommitFence dropOnce = pauseOnce(() -> peer.commit(peer.prepareDrop("importer"), LEADER));
+        CommitFence undropOnce = pauseOnce(() -> peer.commit(peer.prepareUndrop("importer"), LEADER));
+        AtomicInteger listingCount = new AtomicInteger();
+        // A listing of the catalog lists each namespace twice, its views last.
+        server.interceptReads(path -> {
+            if (path.endsWith("/namespaces")) {
+                dropOnce.checkLeadership();
+                listingCount.incrementAndGet();
+            } else if (path.endsWith("/namespaces/s/views") && listingCount.get() == 2) {
+                undropOnce.checkLeadership();
+            }
+            return 0;
+        });
+
+        lake.purgeGarbage("t");
+
+        assertThat(peer.readRows("importer")).hasSize(1);
+    }
+
+    @Test
+    void twoDroppedTablesThatUseEachOthersFilesCanBePurged() throws IOException {
+        createImporter(false);
+        peer.execute(peer.prepareInsert("importer", createRows(4, 5)));
+        Path peerFile = Lakehouse.listFiles(root.resolve("peer"), ".parquet").getFirst();
+        properties.put("iceberg.add-files-procedure.enabled", "true");
+        connectCatalogs();
+        Lakehouse.claimDirectory(Lakehouse.OWNER, root.resolve("peer"));
+        lake.execute(lake.prepareCreate("t", Lakehouse.defineTable(COLUMNS), SaveMode.REPLACE, List.of()));
+        lake.execute(lake.prepareCall("add_files", "t", Map.of("location", peerFile.toString(), "format", "PARQUET")));
+        lake.execute(lake.prepareDrop("t"));
+        peer.execute(peer.prepareDrop("importer"));
+
+        assertPurgeWaits("the dropped table s.importer");
+        peer.purgeGarbage("importer");
+        lake.purgeGarbage("t");
+
+        assertThat(Lakehouse.listFiles(root, ".parquet")).isEmpty();
+        assertThat(Lakehouse.listFiles(warehouse.resolve(".bobbin-garbage"), ""))
+                .isEmpty();
     }
 
     private void assertPurgeWaits(String expectedReason) {
