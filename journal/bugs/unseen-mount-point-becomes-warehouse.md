@@ -23,4 +23,8 @@
 - **The creation itself:** At first it accepted an empty mount point. It now creates its directories, and refuses if the nearest existing one
   is empty and on its parent's device, unless `--allow-empty-directory` is given. An empty bind mount from the same device needs the option
   too. A mount point that holds files looks like any other directory, and so does `up`'s state directory, which is often from `mktemp -d`.
-- **Test:** `WarehousePathTest`, `SharedStorageTest`, `CreateWarehouseCommandTest`, `LocalWarehousesTest` and `WarehouseMountIT`.
+- **Declared mounts:** The creation, and only the creation, also refuses a path below a mount point of `/etc/fstab` that is not mounted, which
+  covers both of those cases. A mount that only a script or a mount unit makes stays open: its mount point with a file in it is the same state
+  as an ordinary directory. Refusing both would need the option for every warehouse on a local disk, including the first `up`, and users would
+  then always pass it.
+- **Test:** `MountTableTest`, `WarehousePathTest`, `SharedStorageTest`, `CreateWarehouseCommandTest`, `LocalWarehousesTest` and `WarehouseMountIT`.

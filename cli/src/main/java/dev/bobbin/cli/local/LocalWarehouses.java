@@ -56,6 +56,9 @@ final class LocalWarehouses {
                                     .formatted(warehouse.catalog(), WarehouseIdentity.EMPTY_DIRECTORY_OPTION));
                     continue;
                 } else {
+                    if (!allowsEmptyDirectory) {
+                        warehouse.checkDeclaredMounts();
+                    }
                     idsByPath.put(paths, warehouse.createWarehouse(mayBeEmpty));
                 }
                 sharedProperties.put(warehouse.keyName(), idsByPath.get(paths));

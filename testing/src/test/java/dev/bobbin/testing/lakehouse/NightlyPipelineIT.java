@@ -191,6 +191,9 @@ class NightlyPipelineIT {
             // Even these small tables are then changed by many tasks.
             connection.unwrap(TrinoConnection.class).setSessionProperty("max_task_input_size", "32kB");
             connection.unwrap(TrinoConnection.class).setSessionProperty("join_distribution_type", "PARTITIONED");
+            connection
+                    .unwrap(TrinoConnection.class)
+                    .setSessionProperty("iceberg.remove_orphan_files_min_retention", "0s");
             return statement.executeLargeUpdate(sql);
         }
     }

@@ -168,6 +168,7 @@ class ObjectStoreIT {
                             "CREATE TABLE %s.s.t WITH (partitioning = ARRAY['year(o_orderdate)']) AS SELECT * FROM tpch.tiny.orders"
                                     .formatted(catalog));
                     for (String change : List.of(
+                            "SET SESSION %s.remove_orphan_files_min_retention = '0s'",
                             "UPDATE %s.s.t SET o_shippriority = 1 WHERE o_orderkey %% 3 = 0",
                             "ALTER TABLE %s.s.t EXECUTE optimize",
                             "ALTER TABLE %s.s.t EXECUTE expire_snapshots(retention_threshold => '0s')",

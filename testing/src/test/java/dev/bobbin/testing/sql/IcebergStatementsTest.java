@@ -260,6 +260,16 @@ class IcebergStatementsTest {
                 "VALUES (1, ARRAY['a'], 'delete', 0), (3, ARRAY[], 'delete', 0), (3, ARRAY['b'], 'insert', 0), (1, ARRAY['a'], 'insert', 1)");
     }
 
+    @Test
+    void refusesToRemoveRecentOrphansByDefault() {
+        createTable(2);
+        sql.assertFails(
+                "ALTER TABLE t EXECUTE remove_orphan_files(retention_threshold => '6d')",
+                "INVALID_PROCEDURE_ARGUMENT",
+                "lake.remove_orphan_files_min_retention");
+        sql.execute("ALTER TABLE t EXECUTE remove_orphan_files");
+    }
+
     private void createTable(int formatVersion) {
         sql.execute(
                 "CREATE TABLE t (id, part) WITH (partitioning = ARRAY['part'], format_version = %d) AS VALUES (1, 'a'), (2, 'a'), (3, 'b')"

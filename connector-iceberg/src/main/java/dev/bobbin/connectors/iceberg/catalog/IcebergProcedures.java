@@ -28,6 +28,9 @@ record IcebergProcedures(WritableIcebergCatalog catalog) {
     private static final ConfigKey<Duration> RETENTION_THRESHOLD =
             ConfigKey.ofDuration("retention_threshold", "7d", "Age below which snapshots and files are kept.");
 
+    /** Trino's default. The files of another engine's running write look like orphans. */
+    private static final Duration MIN_ORPHAN_AGE = Duration.ofDays(7);
+
     List<Procedure> listAll() {
         return List.of(
                 new Procedure.TableRewrite("optimize", List.of(FILE_SIZE_THRESHOLD.name()), this::beginOptimize),
@@ -96,7 +99,7 @@ record IcebergProcedures(WritableIcebergCatalog catalog) {
 
     private ChangeHandle beginExpiry(ProcedureCall call) {
         long cutoffEpochMillis = call.session().startEpochMillis()
-                - getRetention(call, ConnectorProperties.EXPIRE_SNAPSHOTS_MIN_RETENTION)
+                - getRetention(call, ConnectorProperties.EXPIRE_SNAPSHOTS_MIN_RETENTION, Duration.ZERO)
                         .toMillis();
         int retainedCount = Ints.saturatedCast(call.findNumber(RETAIN_LAST).orElse(1L));
         if (retainedCount < 1) {
@@ -110,16 +113,17 @@ record IcebergProcedures(WritableIcebergCatalog catalog) {
                 call.key(),
                 call.schema(),
                 call.table(),
-                getRetention(call, ConnectorProperties.REMOVE_ORPHAN_FILES_MIN_RETENTION));
+                getRetention(call, ConnectorProperties.REMOVE_ORPHAN_FILES_MIN_RETENTION, MIN_ORPHAN_AGE));
     }
 
-    private Duration getRetention(ProcedureCall call, ConfigKey<Duration> minimumKey) {
+    private Duration getRetention(ProcedureCall call, ConfigKey<Duration> minimumKey, Duration defaultMinimum) {
         Duration retention = call.getValue(RETENTION_THRESHOLD);
         Duration minimum = ConnectorProperties.findValue(call.session(), catalog.calls.catalog(), minimumKey)
-                .orElse(Duration.ZERO);
+                .orElse(defaultMinimum);
         if (retention.compareTo(minimum) < 0) {
             throw ProcedureCall.createArgumentError(
-                    "%s is shorter than the session's %s".formatted(RETENTION_THRESHOLD.name(), minimumKey.name()));
+                    "%s is shorter than the session's %s.%s; lower that with SET SESSION if no other engine needs the newer files"
+                            .formatted(RETENTION_THRESHOLD.name(), catalog.calls.catalog(), minimumKey.name()));
         }
         return retention;
     }

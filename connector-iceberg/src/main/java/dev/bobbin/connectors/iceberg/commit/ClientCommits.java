@@ -7,9 +7,11 @@ import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.ClientKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -19,8 +21,10 @@ import org.apache.iceberg.TableMetadata;
  */
 public record ClientCommits(TableMetadata table) {
     private static final String PREFIX = "bobbin.client-key.";
-    /** One day longer than the documented retention, to allow for clock skew. */
+    /** One day longer than the documented retention, to allow for clock skew or one jump of the clock. */
     private static final Duration RETENTION = Duration.ofDays(8);
+
+    private static final Duration MAX_INTERVAL = Duration.ofDays(1);
 
     private static final Splitter SPLITTER = Splitter.on(',');
 
@@ -46,13 +50,12 @@ public record ClientCommits(TableMetadata table) {
     }
 
     TableMetadata addCommit(ClientKey key, long rowCount, long epochMillis) {
-        Set<String> expired = Maps.filterEntries(
-                        table.properties(),
-                        property -> property.getKey().startsWith(PREFIX)
-                                && Long.parseLong(SPLITTER.splitToList(property.getValue())
-                                                .getFirst())
-                                        < epochMillis - RETENTION.toMillis())
-                .keySet();
+        Map<String, Long> times = Maps.transformValues(
+                Maps.filterKeys(table.properties(), name -> name.startsWith(PREFIX)),
+                value -> Long.parseLong(SPLITTER.splitToList(value).getFirst()));
+        long cutoffMillis = findCutoffMillis(times.values(), epochMillis);
+        Set<String> expired =
+                Maps.filterValues(times, time -> time <= cutoffMillis).keySet();
         return TableMetadata.buildFrom(table)
                 .removeProperties(Set.copyOf(expired))
                 .setProperties(Map.of(
@@ -60,5 +63,19 @@ public record ClientCommits(TableMetadata table) {
                         epochMillis + "," + rowCount + "," + key.statementDigest() + "," + key.contextDigest()
                                 + (table.uuid() == null ? "" : "," + table.uuid())))
                 .build();
+    }
+
+    /** Returns the last expired time. An interval between two commits counts as at most {@link #MAX_INTERVAL}, since it may be a jump of the clock. */
+    private static long findCutoffMillis(Collection<Long> times, long epochMillis) {
+        long ageMillis = 0;
+        long laterMillis = epochMillis;
+        for (long time : new TreeSet<>(times).headSet(epochMillis, true).descendingSet()) {
+            ageMillis += Math.min(laterMillis - time, MAX_INTERVAL.toMillis());
+            if (ageMillis > RETENTION.toMillis()) {
+                return time;
+            }
+            laterMillis = time;
+        }
+        return Long.MIN_VALUE;
     }
 }

@@ -3,12 +3,16 @@ package dev.bobbin.connectors.iceberg.catalog;
 import static dev.bobbin.testkit.TestPredicates.compare;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Table;
+import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
@@ -19,8 +23,11 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Metrics;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Conversions;
@@ -88,5 +95,22 @@ class ForeignMetadataTest extends SharedTableFixture {
                 .extracting(Split::bucket)
                 .hasSize(2)
                 .containsOnlyNulls();
+    }
+
+    @Test
+    @ExpectedFailure("clock-error-blocks-table-writes")
+    void writesATableWhoseLastCommitIsInTheFuture() throws IOException {
+        append(ROWS.formatted(0, 1), FIELD_IDS, "");
+        TableMetadata metadata = ((HasTableOperations) table).operations().refresh();
+        Path file = Path.of(IcebergLocations.normalize(metadata.metadataFileLocation()));
+        long futureMillis = metadata.lastUpdatedMillis() + TimeUnit.HOURS.toMillis(2);
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace("bobbin-checksum", "unused")
+                        .replaceAll("(\"(?:last-updated|timestamp)-ms\" ?: ?)\\d+", "$1" + futureMillis));
+
+        Lakehouse.Write insert = getLakehouse().prepareInsert("t", List.of(List.of(Value.of(1), Value.of("n"))));
+        assertThat(getLakehouse().commit(insert, Lakehouse.LEADER)).isEqualTo(new CommitResult.Committed(1));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.spi.write.ClientKey;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -23,5 +24,19 @@ class ClientCommitsTest {
                 .contains(7L);
         assertThatThrownBy(() -> commits.findRowCount(new ClientKey("load", "delete", "context")))
                 .hasMessageContaining("idempotency_key");
+    }
+
+    @Test
+    void aJumpOfTheClockExpiresNoKey() {
+        TableMetadata table =
+                TableMetadata.newTableMetadata(new Schema(), PartitionSpec.unpartitioned(), "file:/table", Map.of());
+        ClientKey first = new ClientKey("load", "insert", "context");
+        table = new ClientCommits(table).addCommit(first, 7, 0);
+        for (int day = 100; day < 109; day++) {
+            assertThat(new ClientCommits(table).findRowCount(first)).contains(7L);
+            table = new ClientCommits(table)
+                    .addCommit(new ClientKey("load" + day, "insert", "context"), 1, TimeUnit.DAYS.toMillis(day));
+        }
+        assertThat(new ClientCommits(table).findRowCount(first)).isEmpty();
     }
 }
