@@ -1,0 +1,55 @@
+package dev.bobbin.testing.sql;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.reflect.Reflection;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.session.Session;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.planner.Planner;
+import dev.bobbin.planner.metadata.AccessRules;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.View;
+import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.testing.ExpectedFailure;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KnownViewIssuesTest {
+    @Test
+    @ExpectedFailure("upgrade-breaks-views-of-system-tables")
+    void aViewKeepsTheColumnsThatASystemTableHadInAnEarlierRelease(@TempDir Path directory) {
+        List<Column> earlierColumns = Stream.of(
+                        "catalog_name",
+                        "schema_name",
+                        "name",
+                        "storage_catalog",
+                        "storage_schema",
+                        "storage_table",
+                        "freshness",
+                        "comment",
+                        "definition")
+                .map(name -> new Column(name, VarcharType.VARCHAR))
+                .toList();
+        View view = new View(
+                "SELECT * FROM system.metadata.materialized_views", earlierColumns, null, null, null, null, Map.of());
+        Configuration configuration =
+                Configuration.of(Map.of("catalog.f.type", "files", "catalog.f.location", directory.toString()));
+        Catalogs catalogs = CatalogLoader.load(configuration);
+        Catalog withView = Reflection.newProxy(
+                Catalog.class,
+                (_, method, arguments) -> method.getName().equals("findView")
+                        ? Optional.of(view)
+                        : method.invoke(catalogs.getCatalog("f"), arguments));
+        Planner planner = new Planner(Catalogs.of(Map.of("f", withView)), AccessRules.watch(configuration));
+        assertThatCode(() -> planner.plan("TABLE f.s.earlier", Session.of("test", null, null, 0)))
+                .doesNotThrowAnyException();
+    }
+}
