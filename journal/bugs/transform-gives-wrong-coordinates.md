@@ -7,6 +7,6 @@
   differ. Longitudes are wrapped, and each vertex must survive the opposite transformation.
 - **Failed attempts:** Checking the shift only at the center accepted NAD27, and so its error on the coasts. Requiring a registered shift refused
   geocentric datums such as CGCS2000.
-- **Cost:** Of 5,558 codes with reference points, 158 failed in Proj4J before and 38 more are refused. 548 are refused across datums. Each vertex is
+- **Cost:** Of 5,558 codes with reference points, 158 failed in Proj4J before and 38 more are refused. 533 are refused across datums. Each vertex is
   projected twice; not timed.
 - **Test:** `ReprojectorTest`.

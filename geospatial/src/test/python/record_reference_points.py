@@ -39,6 +39,8 @@ def format_line(code: int) -> str | None:
     projection = Transformer.from_crs(geographic, system, always_xy=True)
     shift = create_shift(geographic.to_wkt())
     is_geocentric = geographic.ellipsoid.semi_major_metre == 6378137 and round(geographic.ellipsoid.inverse_flattening, 3) == 298.257
+    is_sphere = geographic.ellipsoid.semi_major_metre == geographic.ellipsoid.semi_minor_metre
+    uses_wgs_84 = is_geocentric or is_sphere or geographic.ellipsoid.name == "Hughes 1980"
     width = area.east - area.west + (360 if area.east < area.west else 0)
     digit_count = 1 if system.is_projected else 6
     fields = [str(code), str(DATUM_INDEXES.setdefault(geographic.datum.name, len(DATUM_INDEXES)))]
@@ -46,8 +48,8 @@ def format_line(code: int) -> str | None:
         longitude = round(math.remainder(area.west + x_fraction * width, 360), 2)
         latitude = round(area.south + y_fraction * (area.north - area.south), 2)
         position = (math.remainder(longitude - meridian_degrees, 360) / unit_degrees, latitude / unit_degrees)
-        # A datum on the ellipsoid of GRS 80 for which no shift is registered is geocentric, like WGS 84.
-        shifted = shift.transform(*position) if shift else (longitude, latitude) if is_geocentric else (math.inf, math.inf)
+        # Without a registered shift, geocentric datums, map spheres and the polar grids of NSIDC take the coordinates of WGS 84.
+        shifted = shift.transform(*position) if shift else (longitude, latitude) if uses_wgs_84 else (math.inf, math.inf)
         fields += [str(longitude), str(latitude), *(f"{part:.{digit_count}f}" for part in projection.transform(*position, errcheck=True))]
         fields += [str(round(math.remainder(after - before, 360) * 1e5)) if math.isfinite(after) else "NaN"
                    for before, after in zip((longitude, latitude), shifted)]

@@ -149,6 +149,11 @@ class CsvAmbiguityTest extends TextTableFixture {
             North,30~a,10~b,20~South,12~c,5~d,7~Grand Total,42 | 0 | 8
             UK,30~North,30~a,10~b,20~Grand Total,30 | 0 | 6
             a,10~b,20~North Subtotal,30 | 500 | 4
+            Total sales,30~a,10~b,20 | 0 | 2
+            Subtotal,30~a,10~b,20~Subtotal,12~c,5~d,7 | 0 | 2
+            Grand Total,42~North,30~a,10~b,20~South,12~c,5~d,7 | 0 | 2
+            North,30~a,10~b,20~South,12~c,5~d,7~Total,42 | 0 | 8
+            Nord,30~a,10~b,20~Gesamtergebnis,30 | 0 | 5
             a,10~b,20~Gesamt,30 | 0 | 4
             """)
     void totalAboveOtherRowsNeedsADeclaration(String rows, int laterRowCount, int line) throws IOException {

@@ -61,11 +61,13 @@ final class ColumnSums {
     }
 
     /** Returns whether {@code row} has the sum of a column divided by {@code divisor}, within the rounding of all its values. */
-    boolean hasFractionOfSum(List<String> row, int divisor) {
+    boolean hasFractionOfSum(List<String> row, int divisor, int minValueCount) {
         return listNumberIndexes(row).anyMatch(index -> {
-            double roundingError = (nonzeroCounts[index] + divisor) * getLastDigitValue(row.get(index)) / 2;
+            double halfUnit = getLastDigitValue(row.get(index)) / 2;
+            double roundingError = (halfUnit < 0.5 ? nonzeroCounts[index] + divisor : divisor) * halfUnit;
             double error = Math.abs(requireNonNull(parseNumber(row.get(index))) * divisor - sums[index]);
             return sums[index] != 0
+                    && nonzeroCounts[index] >= minValueCount
                     && error
                             <= Math.min(roundingError, Math.abs(sums[index]) * MAX_RELATIVE_ERROR)
                                     + absoluteSums[index] * 1e-9;

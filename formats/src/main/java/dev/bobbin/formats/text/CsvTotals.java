@@ -21,7 +21,11 @@ final class CsvTotals {
     private static final Pattern TOTAL_LABEL = Pattern.compile(
             "All|(?iu:((grand ?)?totals?|sum|summe|gesamt(summe|ergebnis)?|totaal|totale|total général):?)");
 
-    private static final Pattern GRAND_TOTAL_LABEL = Pattern.compile("(?i)grand ?total:?");
+    private static final Pattern GRAND_TOTAL_LABEL =
+            Pattern.compile("(?iu)(grand ?total|gesamtergebnis|total général):?");
+
+    /** Two groups of two rows. Beside fewer values, a name such as Total has a fraction of their sum by chance. */
+    private static final int MIN_PIVOT_VALUE_COUNT = 6;
 
     /** The most levels of groups in a pivot table that are recognized. */
     private static final int MAX_GROUP_LEVEL_COUNT = 4;
@@ -105,10 +109,12 @@ final class CsvTotals {
 
     /** A compact pivot table has each group's sum above its rows, with no label, so each level adds the grand total once more. */
     private boolean isGrandTotalOfGroups(List<String> values) {
-        return values.stream().anyMatch(GRAND_TOTAL_LABEL.asMatchPredicate())
+        int minValueCount = values.stream().anyMatch(GRAND_TOTAL_LABEL.asMatchPredicate()) ? 2 : MIN_PIVOT_VALUE_COUNT;
+        return hasTotalLabel(values)
+                && !hasRepeatedLabel
                 && IntStream.rangeClosed(2, MAX_GROUP_LEVEL_COUNT + 1)
-                        .anyMatch(divisor ->
-                                sumsByNotation.stream().anyMatch(sums -> sums.hasFractionOfSum(values, divisor)));
+                        .anyMatch(divisor -> sumsByNotation.stream()
+                                .anyMatch(sums -> sums.hasFractionOfSum(values, divisor, minValueCount)));
     }
 
     /** Fails if the first row with a label, up to {@code lastOffset}, has the sum of several rows above it. */
@@ -127,18 +133,19 @@ final class CsvTotals {
     /** Fails if {@code firstRow} has a label and the sum of several rows below it, up to the next such label. */
     void checkTotalAboveRows(Cells firstRow, char delimiter) {
         List<String> totals = listValues(firstRow);
-        if (!hasTotalLabel(totals)) {
+        String label = findLabel(totals);
+        if (label == null) {
             return;
         }
         readRows(delimiter, firstRow.offset() + 1, Long.MAX_VALUE, row -> {
             List<String> values = listValues(row);
-            if (hasTotalLabel(values)) {
+            if (label.equals(findLabel(values))) {
                 return false;
             }
             sumsByNotation.forEach(sums -> sums.addRow(values));
             return true;
         });
-        if (hasLikelySum(totals)) {
+        if (hasLikelySum(totals) || isGrandTotalOfGroups(totals)) {
             throw createError(firstRow, "this row may be data, or hold the totals of those below it");
         }
     }

@@ -9,29 +9,43 @@ import java.util.stream.Collectors;
 /** Finds out whether a column that is read as text has only numbers or dates, whose order as text is not their own. */
 final class LocalNotations {
     static final Pattern MISSING_VALUE =
-            Pattern.compile("#?n/?a|nan|null|nil|none|unknown|missing|\\\\N|[-?.]", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("#?n/?a|nan|nat|null|nil|none|unknown|missing|\\\\N|[-?.]", Pattern.CASE_INSENSITIVE);
     private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#[A-Z/0]{3,6}[!?]");
 
-    /** Matches {@code 7,25}, {@code 1,250.5}, {@code 1 250,50 €}, {@code $7}, {@code (7.25)} and {@code 7%}. */
-    private static final Pattern NUMBER = Pattern.compile(
-            "[(+-]?(?:\\p{Sc}\\h?)?[(+-]?(?:0|[1-9]\\d{0,37}|[1-9]\\d{0,2}(?:([.,'’\\h])\\d{3}(?:\\1\\d{3}){0,10}))"
-                    + "(?:(?!\\1)[.,]\\d{1,38}(?:[eE][+-]\\d{1,3})?)?(?:\\h?[%\\p{Sc}])?\\)?");
+    /** Has no digit but an exponent after a slash, as in {@code kg/m3}, unlike a code. */
+    private static final Pattern UNIT = Pattern.compile("[^\\d/]*+(?:/\\D*+[23]?)?|[ck]?m[23]");
+
+    private static final String CURRENCY =
+            "(?:[A-Z]{0,2}\\p{Sc}|EUR|USD|GBP|CHF|JPY|CNY|INR|CAD|AUD|SEK|NOK|DKK|PLN|CZK|kr\\.?|zł)";
+
+    /** Matches {@code 7,25}, {@code 1,250.5}, {@code 1 250,50 €}, {@code 1,20,000}, {@code (7.25)}, {@code 30,00-}, {@code 7%} and the zero {@code $ -}. */
+    private static final Pattern NUMBER = Pattern.compile("[(+-]?(?:" + CURRENCY
+            + "\\h*+)?[(+-]?(?:0|[1-9]\\d{0,37}|[1-9]\\d{0,2}([.,'’\\h])(?:\\d\\d\\1){0,5}\\d{3}(?:\\1\\d{3}){0,10})"
+            + "(?:(?!\\1)[.,]\\d{1,38}(?:[eE][+-]\\d{1,3})?)?-?(?:\\h*+(?:%|" + CURRENCY + "))?\\)?"
+            + "|" + CURRENCY + "\\h*+-|-\\h*+" + CURRENCY);
 
     private static final String DAY = "(?:0?[1-9]|[12]\\d|3[01])";
     private static final String YEAR = "(?:19|20)\\d\\d";
     private static final String MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\\.?";
 
+    private static final String TIME = "\\d\\d?:\\d\\d(?::[\\d.]{2,12})?(?:\\h?[ap]m)?";
+
     /** A year of two digits needs slashes or a month's name, since versions and codes have the other forms. */
     private static final Pattern DATE = Pattern.compile(
-            "(?:D([./-])D\\1Y|D/D/\\d\\d|D[ -]M[ -](?:Y|\\d\\d)|M D,? Y|Y([./-])(?:[1-9]\\2D|D\\2[1-9]))(?:,?[ T]\\d\\d?:[\\d:.]{2,15}(?:\\h?[ap]m)?)?"
+            "(?:D([./-])D\\1Y|D/D/\\d\\d|(?:D[ -])?M[ -](?:Y|\\d\\d)|M D,? Y|Y([./-])D\\2D)(?:,?[ t]H)?|H"
                     .replace("D", DAY)
                     .replace("Y", YEAR)
-                    .replace("M", MONTH),
+                    .replace("M", MONTH)
+                    .replace("H", TIME),
             Pattern.CASE_INSENSITIVE);
+
+    /** Those dates and times whose order as text is right. */
+    private static final Pattern PADDED_DATE =
+            Pattern.compile("\\d{4}([./])\\d\\d\\1\\d\\d(?: \\d\\d:[\\d:.]++)?|\\d\\d:[\\d:.]++");
 
     private enum Cause {
         LOCAL_NUMBER("numbers with separators or units, such as decimal commas"),
-        LOCAL_DATE("dates that are not in the ISO format"),
+        LOCAL_DATE("dates or times that are not in the ISO format"),
         MARKER("markers such as n/a among numbers or dates, which nullValues can name"),
         FIRST_ROW("text in its first row, such as a unit, above numbers or dates");
 
@@ -51,10 +65,10 @@ final class LocalNotations {
             return;
         }
         NumberText number = NumberText.parse(text);
-        if (number != null) {
+        if (number != null && number.notation() != NumberText.Notation.NON_FINITE) {
             valueCount++;
             hasOrdinaryText = number.isCode();
-        } else if (TextValues.isTemporal(text)) {
+        } else if (TextValues.isTemporal(text) || PADDED_DATE.matcher(text).matches()) {
             valueCount++;
         } else if (NUMBER.matcher(text).matches()) {
             valueCount++;
@@ -63,9 +77,10 @@ final class LocalNotations {
             valueCount++;
             causes.add(Cause.LOCAL_DATE);
         } else if (MISSING_VALUE.matcher(text).matches()
+                || NumberText.isNonFiniteWord(text)
                 || SPREADSHEET_ERROR.matcher(text).matches()) {
             causes.add(Cause.MARKER);
-        } else if (isInFirstRow && text.chars().noneMatch(Character::isDigit)) {
+        } else if (isInFirstRow && UNIT.matcher(text).matches()) {
             causes.add(Cause.FIRST_ROW);
         } else {
             hasOrdinaryText = true;

@@ -74,9 +74,9 @@ public final class TypeInference {
     void addCell(String text, boolean isInFirstRow) {
         if (NumberText.isNonFiniteWord(text) && NumberText.parse(text) == null) {
             hasNonFiniteWord = true;
-            return;
+        } else {
+            addText(text, true);
         }
-        addText(text, true);
         notations.addValue(text, isInFirstRow);
     }
 

@@ -95,6 +95,13 @@ public final class SubqueryPlanner {
     /** Plans whether {@code value comparison row}, or its negation if {@code negated}, holds for any row of {@code subquery}. */
     public Planned planAny(
             LogicalNode outer, Expression value, Comparison comparison, boolean negated, LogicalRelation subquery) {
+        if (comparison == Comparison.NOT_EQUAL && value.type() instanceof VarcharType) {
+            // The bounds serve only to find an unequal value, so they must not count as a use of the text's order.
+            ComputeBuilder rows = new ComputeBuilder(allocator, subquery.node());
+            ColumnReference bytes = rows.add(encodeText(subquery.columns().getFirst()));
+            return planAny(
+                    outer, encodeText(value), comparison, negated, new LogicalRelation(rows.build(), List.of(bytes)));
+        }
         ComputeBuilder compute = new ComputeBuilder(allocator, outer);
         ColumnReference operand = compute.add(value);
         LogicalRelation pruned = ColumnPruner.prune(subquery);
@@ -151,6 +158,10 @@ public final class SubqueryPlanner {
         return new Planned(
                 nullInOperand.node(),
                 orUnknown(anyTrue.value(), Calls.or(List.of(nullInSubquery.value(), nullInOperand.value()))));
+    }
+
+    private static Expression encodeText(Expression text) {
+        return new Call("to_utf8", List.of(text), SimpleType.VARBINARY);
     }
 
     /** A value with a NaN does not equal itself, which hides its nulls. */

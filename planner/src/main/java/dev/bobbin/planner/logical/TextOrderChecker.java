@@ -24,6 +24,9 @@ public final class TextOrderChecker {
             Operators.LESS_THAN_OR_EQUAL,
             Operators.GREATER_THAN,
             Operators.GREATER_THAN_OR_EQUAL,
+            "array_max",
+            "array_min",
+            "array_sort",
             "greatest",
             "least",
             "min",
@@ -32,8 +35,16 @@ public final class TextOrderChecker {
     /** These compare their second argument. */
     private static final Set<String> SELECTING_FUNCTIONS = Set.of("min_by", "max_by");
 
-    /** These return an argument without converting it. */
+    /** These return an argument without converting it, or put it in or take it from an array or a row. */
     private static final Set<String> PASSING_FUNCTIONS = Set.of(
+            Operators.ARRAY,
+            Operators.ROW,
+            Operators.FIELD,
+            Operators.SUBSCRIPT,
+            Operators.TRY,
+            "array_agg",
+            "array_distinct",
+            "element_at",
             Operators.COALESCE,
             Operators.CASE,
             "trim",
@@ -89,6 +100,10 @@ public final class TextOrderChecker {
                 compute.assignments().forEach(each -> passValue(each.expression(), each.output()));
             case ExpandNode expand ->
                 expand.projections().forEach(values -> passColumns(values, expand.addedColumns()));
+            case UnnestNode unnest ->
+                unnest.addedColumns().stream()
+                        .filter(column -> column.type() instanceof VarcharType)
+                        .forEach(column -> unnest.collections().forEach(collection -> passValue(collection, column)));
             case SortLimitNode sort -> checkOrder(OrderKey.getColumns(sort.keys()));
             case WindowNode window -> {
                 checkOrder(OrderKey.getColumns(window.orderKeys()));
@@ -139,8 +154,9 @@ public final class TextOrderChecker {
     private Optional<String> findError(Expression value) {
         return switch (value) {
             case ColumnReference column -> Optional.ofNullable(errorsByColumn.get(column));
-            case Expression.Call(String name, List<Expression> arguments, VarcharType _)
-            when PASSING_FUNCTIONS.contains(name) ->
+            case Expression.Call(String name, List<Expression> arguments, Type type)
+            when PASSING_FUNCTIONS.contains(name)
+                    && (type instanceof VarcharType || ExpressionProperties.isNested(type)) ->
                 arguments.stream()
                         .flatMap(argument -> findError(argument).stream())
                         .findFirst();

@@ -8,6 +8,7 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,13 @@ class TextOrderTest {
             31.12.2023~19.04.2024 | dates
             12/31/23 9:05 PM~4/19/24 10:00 AM | dates
             31-Dec-23~Apr 19, 2024 | dates
+            2024/9/30~2024/12/25 | dates
+            Jan-24~Dec-24 | dates
+            9:30~14:15 | times
+            $9.50~$1,200.00~$-  | units
+            R$ 9,50~30,00-~1,20,000~9.50 EUR | units
+            2024-01-01~nan~NaN~NaT~2024-05-01 | markers
+            kg/m3~9~20 | first row
             EUR~7.25~19.99 | first row
             9~n/a~10~#DIV/0! | markers
             10.50~10.5~9.25 | codes
@@ -75,6 +83,7 @@ class TextOrderTest {
                 "20-00-00~12-11-10",
                 "none~unknown",
                 "INF~INF",
+                "09:30~14:15",
                 "2024/04/19~2024/11/25"
             })
     void ordersOrdinaryText(String values) throws IOException {
@@ -90,6 +99,10 @@ class TextOrderTest {
                 "SELECT min_by(id, trim(value)) FROM t",
                 "SELECT array_agg(id ORDER BY value) FROM t",
                 "SELECT rank() OVER (ORDER BY coalesce(value, '0')) FROM t",
+                "SELECT array_max(array_agg(value)) FROM t",
+                "SELECT max((try(value), id)) FROM t",
+                "SELECT max(x) FROM t, UNNEST(ARRAY[value]) u(x)",
+                "SELECT id FROM t WHERE '1' > ALL (SELECT value FROM t)",
                 "SELECT greatest(value, '5') FROM t",
                 "SELECT value FROM t GROUP BY ROLLUP (value) ORDER BY 1",
                 "SELECT value FROM t UNION SELECT 'x' ORDER BY 1",
@@ -98,6 +111,20 @@ class TextOrderTest {
     void refusesEachUseOfTheOrder(String sql) throws IOException {
         writeValues("7,25~1250,5");
         assertThatThrownBy(() -> executeQuery(sql)).hasMessageContaining("Cannot order or compare column value");
+    }
+
+    @Test
+    @ExpectedFailure("csv-order-check-misses-shapes")
+    void refusesTheOrderOfANestedField() throws IOException {
+        writeFile("a.jsonl", "{\"stop\": {\"day\": \"12/31/2024\"}}\n{\"stop\": {\"day\": \"4/19/2024\"}}\n");
+        assertThatThrownBy(() -> executeQuery("SELECT max(stop.day) FROM t")).hasMessageContaining("ISO format");
+    }
+
+    @Test
+    void testsAQuantifiedEquality() throws IOException {
+        writeValues("7,25~1250,5");
+        assertThat(executeQuery("SELECT value FROM t WHERE value = ALL (SELECT value FROM t WHERE value LIKE '7%')"))
+                .isEqualTo(executeQuery("VALUES '7,25'"));
     }
 
     @Test
