@@ -3,7 +3,10 @@ package dev.bobbin.planner.cost;
 import dev.bobbin.functions.expression.SpatialCondition;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.Equality;
+import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
 import java.util.ArrayList;
@@ -55,10 +58,18 @@ final class JoinEstimator {
             case LEFT -> Math.max(pairCount, leftRowCount);
             case FULL -> Math.max(pairCount, Math.max(leftRowCount, right.getRowCount()));
             case SEMI -> Math.min(pairCount, leftRowCount * getMatchedFraction());
-            case ANTI -> leftRowCount * Math.max(MIN_UNMATCHED_FRACTION, 1 - getMatchedFraction());
+            case ANTI ->
+                hasOnlyErrorsOnRight()
+                        ? leftRowCount
+                        : leftRowCount * Math.max(MIN_UNMATCHED_FRACTION, 1 - getMatchedFraction());
             case MARK -> leftRowCount;
         };
         return new NodeEstimate(rowCount, this::getOutputColumn);
+    }
+
+    private boolean hasOnlyErrorsOnRight() {
+        return join.right() instanceof FilterNode filter
+                && filter.conjuncts().stream().anyMatch(conjunct -> Calls.isCall(conjunct, Operators.IS_ERROR));
     }
 
     /** The columns of a composite key are rarely independent: one side cannot have more combinations than rows. */

@@ -49,8 +49,11 @@ record ErrorColumn(ColumnReference column, BitSet undefinedIds, Speculation spec
 
     /** Returns a predicate that is true in the rows that have any of {@code errors}. */
     static Expression testAny(List<ErrorColumn> errors) {
-        return Calls.or(Lists.transform(
-                errors, error -> new Call(Operators.IS_ERROR, List.of(error.column), SimpleType.BOOLEAN)));
+        return Calls.or(Lists.transform(errors, error -> testColumn(error.column)));
+    }
+
+    static Expression testColumn(ColumnReference error) {
+        return new Call(Operators.IS_ERROR, List.of(error), SimpleType.BOOLEAN);
     }
 
     /** Returns a predicate that raises {@code error}, and is true where that is null. */

@@ -70,8 +70,8 @@ public final class ErrorDeferral {
     }
 
     public LogicalNode rewrite(LogicalNode root) {
-        return Speculation.removeMarks(rewrite(InRangeCalls.markCalls(root, allocator, evaluator), DeferralScope.NONE)
-                .node());
+        PendingRows rows = rewrite(InRangeCalls.markCalls(root, allocator, evaluator), DeferralScope.NONE);
+        return Speculation.removeMarks(new ErrorSearches(allocator).replaceMaterializations(rows.node()));
     }
 
     private PendingRows rewrite(LogicalNode node, DeferralScope scope) {

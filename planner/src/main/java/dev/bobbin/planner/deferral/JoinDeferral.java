@@ -400,7 +400,7 @@ final class JoinDeferral {
         if (kind.hasRightColumns() && kind != JoinKind.INNER) {
             errors.replaceAll(error -> lostColumns.contains(error.column()) ? error.invalidateOtherRows() : error);
         }
-        boolean raisesInPairs = false;
+        ColumnReference raisedError = null;
         if (!sources.isEmpty()) {
             Assignment error = new Assignment(
                     allocator.allocate(VarcharType.VARCHAR),
@@ -408,10 +408,13 @@ final class JoinDeferral {
             pairs.replaceAll(node -> new ComputeNode(node, List.of(error)));
             boolean isSpeculative = !deferred.isEmpty()
                     || pairErrors.stream().anyMatch(each -> each.speculation() == Speculation.SPECULATIVE);
-            raisesInPairs = !isSpeculative && (kind == JoinKind.LEFT || kind == JoinKind.FULL);
-            if (raisesInPairs) {
+            if (!isSpeculative && (kind == JoinKind.LEFT || kind == JoinKind.FULL)) {
                 // No later clause has to drop these pairs, whose number can be quadratic.
                 pairs.replaceAll(node -> new FilterNode(node, List.of(ErrorColumn.createCheck(error.output()))));
+                if (readerMayStopEarly) {
+                    raisedError = error.output();
+                    outputs.add(raisedError);
+                }
             } else {
                 errors.add(new ErrorColumn(
                         error.output(),
@@ -421,10 +424,13 @@ final class JoinDeferral {
                 outputs.add(error.output());
             }
         }
+        pairs.replaceAll(ErrorSearches::removeMaterializations);
         pairs.addFirst(joined.node());
         LogicalNode union = new SetOperationPlanner(allocator).uniteCopies(pairs, outputs);
         return new PendingRows(
-                raisesInPairs && readerMayStopEarly ? new MaterializeNode(union) : union, joined.conjuncts(), errors);
+                raisedError == null ? union : new MaterializeNode(union, List.of(raisedError)),
+                joined.conjuncts(),
+                errors);
     }
 
     /** A second join would draw other values, and so miss failing pairs that the hash join has accepted. */
@@ -508,9 +514,10 @@ final class JoinDeferral {
         return FilterNode.create(input.node(), listOwnConjuncts(input));
     }
 
-    private static PendingRows makeCopyable(PendingRows rows) {
+    private PendingRows makeCopyable(PendingRows rows) {
         return Reproducibility.canCopy(rows.node())
                 ? rows
-                : rows.withNode(SharedNode.create(Speculation.removeMarks(rows.node())));
+                : rows.withNode(SharedNode.create(
+                        Speculation.removeMarks(new ErrorSearches(allocator).replaceMaterializations(rows.node()))));
     }
 }

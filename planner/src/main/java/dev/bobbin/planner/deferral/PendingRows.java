@@ -59,7 +59,7 @@ record PendingRows(LogicalNode node, List<Expression> conjuncts, List<ErrorColum
      * @param mayStopEarly whether the operators above may read only some of the rows
      */
     PendingRows raiseErrors(DeferralScope scope, boolean mayStopEarly) {
-        boolean needsAllRows = false;
+        List<ColumnReference> invalidatingErrors = new ArrayList<>();
         List<Expression> checks = new ArrayList<>();
         List<Expression> keptConjuncts = new ArrayList<>();
         List<ErrorColumn> keptErrors = new ArrayList<>();
@@ -68,7 +68,9 @@ record PendingRows(LogicalNode node, List<Expression> conjuncts, List<ErrorColum
                 keptErrors.add(error);
             } else {
                 checks.add(ErrorColumn.createCheck(error.column()));
-                needsAllRows |= error.invalidatesOtherRows();
+                if (mayStopEarly && error.invalidatesOtherRows()) {
+                    invalidatingErrors.add(error.column());
+                }
             }
         }
         for (Expression conjunct : conjuncts) {
@@ -80,7 +82,9 @@ record PendingRows(LogicalNode node, List<Expression> conjuncts, List<ErrorColum
         }
         LogicalNode checked = FilterNode.create(node, checks);
         return new PendingRows(
-                needsAllRows && mayStopEarly ? new MaterializeNode(checked) : checked, keptConjuncts, keptErrors);
+                invalidatingErrors.isEmpty() ? checked : new MaterializeNode(checked, invalidatingErrors),
+                keptConjuncts,
+                keptErrors);
     }
 
     /** Unlike {@code conjunct} itself, the result does not lower the estimated row count a second time. */

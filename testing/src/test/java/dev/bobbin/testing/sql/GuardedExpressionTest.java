@@ -411,6 +411,19 @@ class GuardedExpressionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT r.id, s.id FROM refs r FULL JOIN refs s ON CAST(r.text AS bigint) = s.id AND s.kind <= r.kind",
+                "SELECT r.id FROM refs r LEFT JOIN refs s ON CAST(r.text AS bigint) = s.id AND s.kind <= r.kind WHERE s.id IS NULL OR s.kind > 0",
+                "SELECT r.id FROM refs r JOIN kinds k ON r.kind = k.kind WHERE NOT EXISTS (SELECT 1 FROM orders o WHERE CAST(r.text AS bigint) = o.id AND o.id >= r.kind)"
+            })
+    void limitRaisesTheErrorOfAFailingKeyWithoutSavingTheJoin(String query) {
+        String sql = query + " LIMIT 10";
+        assertThat(explainQuery(sql)).doesNotContain("Materialize");
+        assertThat(ENGINE.execute(sql).errorName()).isEqualTo("INVALID_CAST_ARGUMENT");
+    }
+
     /** The joins would return 500 * 1000^4 rows if each failing row were paired with each row. */
     @ParameterizedTest
     @ValueSource(strings = {"JOIN", "LEFT JOIN"})
