@@ -9,6 +9,7 @@ import dev.bobbin.connectors.delta.planning.DeltaTable;
 import dev.bobbin.connectors.delta.schema.DeltaTypes;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.LocalStorage;
@@ -20,6 +21,7 @@ import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableVersion;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
@@ -250,5 +252,17 @@ class DeltaCatalogTest {
                 .commitVersion(0);
         Files.writeString(commit, Files.readString(commit).replace("{\"day\":", "{\"DAY\":"));
         assertThat(readRows()).containsExactly(List.of(Value.of(1), Value.of(7)));
+    }
+
+    @Test
+    @ExpectedFailure("replaced-delta-file-stays-cached")
+    void doesNotPruneByTheFooterOfAnOverwrittenFile() throws IOException {
+        table.setSchema("long").addFile("a.parquet", "1", "SELECT 1 AS value").commitVersion(0);
+        assertThat(readRows()).hasSize(1);
+        DuckDb.writeParquet(table.resolveFile("a.parquet"), "SELECT 2 AS value", "");
+
+        Table loaded = Scans.getTable(catalog, "s", "t");
+        Expression filter = TestPredicates.compare(Operators.EQUAL, 0, SimpleType.BIGINT, Value.of(2));
+        assertThat(loaded.listSplits(loaded.getColumns(), filter)).hasSize(1);
     }
 }
