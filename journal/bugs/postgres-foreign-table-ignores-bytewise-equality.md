@@ -7,4 +7,5 @@
 - **Fix:** No filter or aggregation is pushed to a relation that is or reads a foreign table.
 - **Failed attempts:** None was run. `COLLATE "C"` would cover only text, and only `postgres_fdw`.
 - **Cost:** Such a relation is read whole. A foreign table that a function reads is not detected.
+- **Since then:** [Other filters are pushed again](postgres-foreign-partition-is-not-pruned.md).
 - **Test:** `PostgresCatalogIT.comparesTheTextOfAForeignTableByItsBytes`.

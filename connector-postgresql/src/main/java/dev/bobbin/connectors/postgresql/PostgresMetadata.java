@@ -33,6 +33,8 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
     private static final String TABLES = """
             SELECT relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
             WHERE nspname = ? AND relkind IN ('r', 'p', 'v', 'm', 'f') AND has_any_column_privilege(c.oid, 'SELECT')""";
+
+    /** The function of a view may read any foreign table, since the catalog has no dependencies of its body. */
     private static final String RELATION = """
             SELECT relkind IN ('r', 'p', 'v') AND has_table_privilege(oid, 'SELECT'),
                 current_setting('server_encoding') = 'UTF8', obj_description(oid, 'pg_class'),
@@ -45,7 +47,9 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                             JOIN pg_catalog.pg_class v ON v.oid = ev_class AND v.relkind = 'v'
                             JOIN pg_catalog.pg_depend ON classid = 'pg_catalog.pg_rewrite'::regclass AND objid = r.oid
                             WHERE ev_class = id AND refclassid = 'pg_catalog.pg_class'::regclass) s(source))
-                    SELECT FROM sources JOIN pg_catalog.pg_foreign_table ON ftrelid = id)
+                    SELECT FROM sources, pg_catalog.pg_foreign_table WHERE ftrelid = id OR EXISTS (
+                        SELECT FROM pg_catalog.pg_rewrite r JOIN pg_catalog.pg_depend ON classid = 'pg_catalog.pg_rewrite'::regclass AND objid = r.oid
+                        WHERE ev_class = id AND refclassid = 'pg_catalog.pg_proc'::regclass))
             FROM pg_catalog.pg_class c WHERE oid = ?::regclass""";
 
     /** A domain has its base type. */

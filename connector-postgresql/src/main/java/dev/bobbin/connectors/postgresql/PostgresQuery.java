@@ -2,9 +2,12 @@ package dev.bobbin.connectors.postgresql;
 
 import com.google.common.collect.Streams;
 import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.node.Pushdown;
@@ -54,10 +57,22 @@ record PostgresQuery(PostgresRelation relation, String source, List<PostgresColu
         PostgresFilters filters = new PostgresFilters(
                 filter.columns().stream().map(this::getColumn).toList(), relation.isUtf8());
         Map<Expression, String> translated = new LinkedHashMap<>();
-        Expressions.splitConjuncts(filter.predicate())
+        Expressions.splitConjuncts(filter.predicate()).stream()
+                .filter(conjunct -> !relation.readsForeignTable()
+                        || Expressions.getReferencedColumns(conjunct).stream()
+                                .noneMatch(index -> mayDifferRemotely(
+                                        filter.columns().get(index).type())))
                 .forEach(conjunct ->
                         filters.translatePredicate(conjunct).ifPresent(sql -> translated.put(conjunct, sql)));
         return translated;
+    }
+
+    /** A foreign column's declaration does not fix the remote collation or scale. Conditions on other types prune foreign partitions. */
+    private static boolean mayDifferRemotely(Type type) {
+        return type instanceof VarcharType
+                || type instanceof CharType
+                || type instanceof DecimalType
+                || Types.isFloatingPoint(type);
     }
 
     /** Returns empty unless PostgreSQL gives the same groups and values as Bobbin. */

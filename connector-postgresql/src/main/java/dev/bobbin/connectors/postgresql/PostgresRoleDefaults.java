@@ -23,8 +23,10 @@ final class PostgresRoleDefaults {
                 AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
             ORDER BY setrole DESC, setdatabase DESC""";
 
-    private static final String FILE_PRIVILEGE =
-            "SELECT 'granted' WHERE has_function_privilege('pg_catalog.pg_show_all_file_settings()', 'EXECUTE')";
+    /** The server's command line outranks its files, and shows only in the source of {@code log_timezone}. */
+    private static final String USABLE_FILES = """
+            SELECT 'usable' FROM pg_catalog.pg_settings WHERE name = 'log_timezone' AND source <> 'command line'
+                AND has_function_privilege('pg_catalog.pg_show_all_file_settings()', 'EXECUTE')""";
 
     private static final String FILE_SETTING = """
             SELECT setting FROM pg_catalog.pg_show_all_file_settings() WHERE lower(name) = ? AND error IS NULL ORDER BY seqno DESC""";
@@ -36,7 +38,7 @@ final class PostgresRoleDefaults {
     /** Takes the transaction's snapshot. */
     static void applyDefaults(Connection connection) throws SQLException {
         Optional<String> zone = findValue(connection, ROLE_SETTING, "timezone");
-        if (zone.isEmpty() && findValue(connection, FILE_PRIVILEGE).isPresent()) {
+        if (zone.isEmpty() && findValue(connection, USABLE_FILES).isPresent()) {
             zone = findValue(connection, FILE_SETTING, "timezone");
         }
         // initdb gives log_timezone the server's zone, and every role can read it.

@@ -12,6 +12,7 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the queries of all members in one transaction. */
 final class PostgresSnapshotReader implements SnapshotReader {
@@ -21,6 +22,7 @@ final class PostgresSnapshotReader implements SnapshotReader {
     private final PostgresTypes types;
     private final List<Pushdown.Member> members;
     private final List<PostgresCursor> cursors = new ArrayList<>();
+    private @Nullable PostgresCatalogChanges changes;
 
     PostgresSnapshotReader(PostgresSession session, PostgresTypes types, List<Pushdown.Member> members) {
         this.session = session;
@@ -31,19 +33,20 @@ final class PostgresSnapshotReader implements SnapshotReader {
     @Override
     public Batch readBatch(int memberIndex) {
         return session.executeRequest(connection -> {
-            if (cursors.isEmpty()) {
+            if (changes == null) {
                 lockRelations(connection);
+                changes = new PostgresCatalogChanges(connection);
                 PostgresRoleDefaults.applyDefaults(connection);
             }
             if (cursors.size() == memberIndex) {
                 cursors.add(new PostgresCursor(connection, members.get(memberIndex)));
-                PostgresCatalogChanges.checkNoChange(connection);
+                changes.checkNoChange(connection);
                 checkColumns(connection, decodeRelation(members.get(memberIndex)));
             }
             Batch batch = cursors.getLast().readBatch();
             if (batch.rowCount() == 0) {
                 // A function in a view opens its tables only when it runs.
-                PostgresCatalogChanges.checkNoChange(connection);
+                changes.checkNoChange(connection);
             }
             return batch;
         });

@@ -88,7 +88,7 @@ final class PostgresTable implements Table {
     public Optional<FilterResult<Table>> applyFilter(Pushdown.Selection filter) {
         Expression applied = Expressions.combineConjuncts(
                 List.copyOf(query.translateConjuncts(filter).keySet()));
-        return applied.equals(Expression.TRUE) || query.relation().readsForeignTable()
+        return applied.equals(Expression.TRUE)
                 ? Optional.empty()
                 : Optional.of(
                         new FilterResult<>(withPushdown(new Pushdown.Selection(filter.columns(), applied)), applied));

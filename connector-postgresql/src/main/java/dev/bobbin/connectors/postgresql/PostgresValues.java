@@ -45,7 +45,7 @@ final class PostgresValues {
             .append(DateTimeFormatter.ISO_LOCAL_TIME)
             .optionalEnd()
             .optionalStart()
-            .appendOffset("+HH:mm:ss", "+00")
+            .appendOffset("+HH:mm:ss", "Z")
             .optionalEnd()
             .appendPattern(" G")
             .toFormatter(Locale.ENGLISH);

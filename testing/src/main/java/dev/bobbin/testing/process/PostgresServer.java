@@ -42,7 +42,17 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     public void start() throws IOException, InterruptedException {
-        run("pg_ctl", "start", "--pgdata=data", "--log=server.log", "-o", "-p " + port + " -h 127.0.0.1 -k ''");
+        start("");
+    }
+
+    public void start(String serverOptions) throws IOException, InterruptedException {
+        run(
+                "pg_ctl",
+                "start",
+                "--pgdata=data",
+                "--log=server.log",
+                "-o",
+                "-p " + port + " -h 127.0.0.1 -k '' " + serverOptions);
         running = true;
     }
 

@@ -363,6 +363,8 @@ class PostgresCatalogIT {
             stock | TABLE stock AS SELECT 1 n; CREATE TABLE next_stock AS SELECT 1 n | DELETE FROM stock; ALTER TABLE next_stock INHERIT stock
             parent | TABLE parent AS SELECT 1 n; CREATE TABLE child AS SELECT 1 n | DO $$BEGIN ALTER TABLE child INHERIT parent; EXCEPTION WHEN division_by_zero THEN END$$
             live.sums | SCHEMA live CREATE TABLE sums (n int); CREATE SCHEMA staging CREATE TABLE sums (n int) | ALTER SCHEMA live RENAME TO old; ALTER SCHEMA staging RENAME TO live
+            cents | FUNCTION to_cents(n int) RETURNS int LANGUAGE sql AS 'SELECT n * 100'; CREATE VIEW cents AS SELECT to_cents(1) | CREATE OR REPLACE FUNCTION to_cents(n int) RETURNS int LANGUAGE sql AS 'SELECT n'
+            tickets | TYPE state AS ENUM ('open'); CREATE TABLE tickets AS SELECT 'open'::state | ALTER TYPE state RENAME VALUE 'open' TO 'pending'
             late | TABLE reloaded AS SELECT 1 n; CREATE FUNCTION read_rows() RETURNS SETOF int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN QUERY TABLE reloaded; END'; CREATE VIEW late AS SELECT generate_series(1, 100) UNION ALL SELECT read_rows() | TRUNCATE reloaded; INSERT INTO reloaded VALUES (1)
             """)
     void aChangeOfTheCatalogAfterTheSnapshotFailsOnlyThatAttempt(String table, String definition, String change) {
@@ -381,13 +383,22 @@ class PostgresCatalogIT {
     }
 
     @Test
+    @ExpectedFailure("postgres-replaced-function-breaks-snapshot")
+    void aChangeOfAnIndirectlyCalledFunctionFailsTheAttempt() {
+        aChangeOfTheCatalogAfterTheSnapshotFailsOnlyThatAttempt(
+                "rates", """
+                FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE FUNCTION call_rate() RETURNS int LANGUAGE sql AS 'SELECT get_rate()';
+                CREATE VIEW rates AS SELECT call_rate()""", "CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 2'");
+    }
+
+    @Test
     void maintenanceAndAbortedChangesAfterTheSnapshotCauseNoRetry() {
         executeInPostgres("CREATE TABLE maintained AS SELECT 1 n");
         Catalog catalog = loadCatalogs(Map.of()).getCatalog("pg");
         BatchSource scan = openScan(catalog, combineTables(catalog, "snapshot", "maintained"));
         assertThat(scan.next()).isNotNull();
         executeInPostgres(
-                "CREATE INDEX ON maintained (n); ANALYZE maintained; CREATE ROLE guest; GRANT SELECT ON maintained TO guest; GRANT USAGE ON SCHEMA public TO guest");
+                "CREATE INDEX ON maintained (n); ANALYZE maintained; CREATE ROLE guest; GRANT SELECT, UPDATE (n) ON maintained TO guest; GRANT USAGE ON SCHEMA public TO guest");
         executeInPostgres("BEGIN; ALTER TABLE maintained ALTER n SET STATISTICS 5; ROLLBACK");
         assertThat(Scans.readRows(scan)).hasSize(1);
     }
@@ -421,9 +432,14 @@ class PostgresCatalogIT {
                 CREATE USER MAPPING FOR bobbin SERVER remote OPTIONS (user 'bobbin');
                 CREATE TABLE names (name text COLLATE folded); INSERT INTO names VALUES ('ann'), ('ANN');
                 CREATE TABLE all_names (name text); CREATE VIEW name_view AS TABLE all_names;
+                CREATE FUNCTION list_names() RETURNS TABLE (name text) LANGUAGE sql STABLE AS 'TABLE all_names';
+                CREATE VIEW function_view AS SELECT * FROM list_names();
+                CREATE TABLE years (year int) PARTITION BY LIST (year); CREATE TABLE local_year PARTITION OF years FOR VALUES IN (2);
+                CREATE FOREIGN TABLE absent_year PARTITION OF years FOR VALUES IN (1) SERVER remote;
                 CREATE FOREIGN TABLE remote_names () INHERITS (all_names) SERVER remote OPTIONS (table_name 'names')""".formatted(URI.create(postgres.getUrl().substring("jdbc:".length()))
                 .getPort()));
-        for (String table : List.of("remote_names", "name_view")) {
+        assertThat(executeQuery("SELECT year FROM years WHERE year = 2")).isEmpty();
+        for (String table : List.of("remote_names", "name_view", "function_view")) {
             assertThat(executeQuery("SELECT name FROM %s WHERE name = 'ann'".formatted(table)))
                     .isEqualTo(executeQuery("VALUES 'ann'"));
             assertThat(executeQuery("SELECT name, count(*) FROM %s GROUP BY 1".formatted(table)))
@@ -462,6 +478,29 @@ class PostgresCatalogIT {
             assertThat(executeQuery(runner, "TABLE local_days")).isEqualTo(executeQuery("""
                     SELECT DATE '2026-12-31', DATE '2026-02-01', TIMESTAMP '2027-01-01 02:00:00 UTC',
                         ARRAY[TIMESTAMP '-0004-02-29 12:00:00 UTC', TIMESTAMP '1800-01-01 00:00:00 UTC']"""));
+        }
+    }
+
+    @Test
+    void readsALeapDayBeforeYearOneAtAnOffsetBelowAnHour() {
+        executeInPostgres("""
+                CREATE ROLE berlin LOGIN SUPERUSER; ALTER ROLE berlin SET timezone = 'Europe/Berlin';
+                CREATE VIEW leap_day AS SELECT '0005-02-29 12:00Z BC'::timestamptz""");
+        try (LocalQueryRunner runner = new LocalQueryRunner(loadCatalogs(Map.of("connection-user", "berlin")))) {
+            assertThat(executeQuery(runner, "TABLE leap_day"))
+                    .isEqualTo(executeQuery("VALUES TIMESTAMP '-0004-02-29 12:00:00 UTC'"));
+        }
+    }
+
+    @Test
+    void theCommandLineOfTheServerOutranksItsFiles() throws Exception {
+        postgres.crash();
+        try {
+            postgres.start("-c timezone=UTC -c log_timezone=UTC");
+            assertThat(readServerZone("bobbin", "timezone")).isEqualTo("UTC");
+        } finally {
+            postgres.crash();
+            postgres.start();
         }
     }
 
