@@ -29,7 +29,16 @@ public final class HiveIcebergCatalog extends WritableIcebergCatalog {
             WarehouseIdentity identity,
             MountChecks mountChecks,
             CatalogOptions options) {
-        super(calls, () -> hive, garbage, footers, identity, mountChecks, options, OtherCatalogs.NONE);
+        super(
+                calls,
+                () -> hive,
+                garbage,
+                garbage.storage(),
+                footers,
+                identity,
+                mountChecks,
+                options,
+                OtherCatalogs.NONE);
         this.hive = hive;
     }
 

@@ -65,6 +65,9 @@ public class IcebergCatalog implements Catalog {
     protected final FileStorage storage;
     protected final SplitReader reader;
     protected final WarehouseIdentity identity;
+    /** Reads the files that a table's metadata names. It may have fewer rights than {@code storage}. */
+    private final FileStorage scanStorage;
+
     private final FooterCache footers;
 
     private final Cache<SnapshotKey, IcebergSnapshot> snapshots = MetadataCaches.create(IcebergSnapshot::getMetadata);
@@ -74,6 +77,7 @@ public class IcebergCatalog implements Catalog {
             CatalogCalls calls,
             Supplier<Metastore> metastore,
             FileStorage storage,
+            FileStorage scanStorage,
             FooterCache footers,
             WarehouseIdentity identity) {
         this.identity = identity;
@@ -84,9 +88,10 @@ public class IcebergCatalog implements Catalog {
             return connected.get();
         };
         this.storage = storage;
+        this.scanStorage = scanStorage;
         this.footers = footers;
 
-        reader = new SplitReader(storage, footers);
+        reader = new SplitReader(scanStorage, footers);
     }
 
     @Override
@@ -173,7 +178,7 @@ public class IcebergCatalog implements Catalog {
         return baseName.equals(table)
                 ? Optional.empty()
                 : findMetadata(new QualifiedName(schema, baseName))
-                        .map(base -> new MetadataTables(base, reader, new StorageFileIo(storage))
+                        .map(base -> new MetadataTables(base, reader, new StorageFileIo(scanStorage))
                                 .createTable(calls, schema, table));
     }
 
@@ -276,7 +281,7 @@ public class IcebergCatalog implements Catalog {
             IcebergSnapshot snapshot = snapshots.get(
                     new SnapshotKey(metadata.metadataFileLocation(), descriptor),
                     _ -> new IcebergSnapshot(
-                            name.toString(), metadata, descriptor, reader, storage, footers, calls, _ -> true));
+                            name.toString(), metadata, descriptor, reader, scanStorage, footers, calls, _ -> true));
             return new StoredTable(
                     new TableHandle(calls.catalog(), name.schema(), name.name(), RecordCodec.encode(descriptor)),
                     snapshot,

@@ -59,6 +59,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.S3Storage;
 import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.plan.expression.Expression;
@@ -113,12 +114,13 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
             CatalogCalls calls,
             Supplier<Metastore> metastore,
             GarbageRecorder garbage,
+            FileStorage scanStorage,
             FooterCache footers,
             WarehouseIdentity identity,
             MountChecks mountChecks,
             CatalogOptions options,
             OtherCatalogs otherCatalogs) {
-        super(calls, metastore, garbage.storage(), footers, identity);
+        super(calls, metastore, garbage.storage(), scanStorage, footers, identity);
         visibility = new WriteVisibility(storage, identity, mountChecks);
         this.garbage = garbage;
         this.options = options;

@@ -88,8 +88,20 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
             default -> throw config.createError(CatalogConfig.TYPE, "iceberg, iceberg-jdbc or iceberg-rest");
         };
         CatalogCalls calls = rest == null ? createCalls(JDBC_SECRET_KEYS) : rest.getCalls();
+        FileStorage scanStorage = Optional.ofNullable(rest)
+                .flatMap(RestSettings::findScanCredentials)
+                .map(credentials -> StorageConfig.createStorage(config, cache, credentials))
+                .orElse(storage);
         return new WritableIcebergCatalog(
-                calls, metastore, garbage, footers, getIdentity(), mountChecks, getOptions(), otherCatalogs);
+                calls,
+                metastore,
+                garbage,
+                scanStorage,
+                footers,
+                getIdentity(),
+                mountChecks,
+                getOptions(),
+                otherCatalogs);
     }
 
     /** A catalog of type {@code iceberg} is in its location, and only a REST catalog's records depend on its configured name. */
@@ -137,7 +149,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
             Metastore glue =
                     new ReadOnlyHiveMetastore(MetastoreConfig.createGlueMetastore(config), new StorageFileIo(storage));
             return new HiveOrGlueCatalog(
-                    new IcebergCatalog(calls, () -> glue, storage, footers, getIdentity()),
+                    new IcebergCatalog(calls, () -> glue, storage, storage, footers, getIdentity()),
                     new IcebergCollector(calls, () -> glue, garbage, OtherCatalogs.NONE));
         }
         HiveIcebergCatalog hive = new HiveIcebergCatalog(

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.config;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
@@ -9,6 +10,7 @@ import dev.bobbin.connectors.iceberg.auth.RestAuthenticator;
 import dev.bobbin.connectors.iceberg.auth.SigV4Authenticator;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.ProtectedFiles;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataDeletion;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PendingRequests;
@@ -16,6 +18,8 @@ import dev.bobbin.connectors.iceberg.metastore.RestAccess;
 import dev.bobbin.connectors.iceberg.metastore.RestMetastore;
 import dev.bobbin.connectors.iceberg.metastore.VendedCredentials;
 import dev.bobbin.core.config.ConfigKey;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocationCredentials;
 import dev.bobbin.filesystem.OutageRetry;
@@ -33,6 +37,7 @@ import java.util.function.Supplier;
 import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 
 /** Creates the client of a REST catalog from its keys. */
 final class RestSettings {
@@ -61,9 +66,14 @@ final class RestSettings {
             PREFIX + "vended-credentials-enabled",
             "false",
             "Whether coordinators and workers get the S3 credentials for each table from the REST catalog.");
+    private static final ConfigKey<List<String>> NODE_CREDENTIAL_LOCATIONS = new ConfigKey<>(
+            PREFIX + "node-credentials-locations",
+            "",
+            "Comma-separated S3 directories in which a table's files are read with the node's own credentials if the catalog vends none.",
+            Splitter.on(',').trimResults().omitEmptyStrings()::splitToList);
 
-    static final List<ConfigKey<?>> KEYS =
-            List.of(SECURITY, CREDENTIAL, TOKEN_URI, SCOPE, SIGNING_NAME, VENDED_CREDENTIALS);
+    static final List<ConfigKey<?>> KEYS = List.of(
+            SECURITY, CREDENTIAL, TOKEN_URI, SCOPE, SIGNING_NAME, VENDED_CREDENTIALS, NODE_CREDENTIAL_LOCATIONS);
 
     private final CatalogConfig config;
     private final CatalogCalls calls;
@@ -93,6 +103,22 @@ final class RestSettings {
 
     LocationCredentials getStorageCredentials() {
         return Objects.requireNonNullElse(access.vendedCredentials(), LocationCredentials.NONE);
+    }
+
+    /** Returns empty without vended credentials. Whoever can write a table's metadata can make it name any file. */
+    Optional<LocationCredentials> findScanCredentials() {
+        List<String> directories = config.getValue(NODE_CREDENTIAL_LOCATIONS);
+        return Optional.ofNullable(access.vendedCredentials()).map(vended -> location -> {
+            Optional<AwsCredentials> credentials = vended.findCredentials(location);
+            if (credentials.isEmpty()
+                    && directories.stream().noneMatch(directory -> IcebergLocations.isInside(location, directory))) {
+                throw new BobbinException(
+                        StandardErrorCode.PERMISSION_DENIED,
+                        "Access Denied: catalog '%s' has vended no credentials for %s, which is not in %s"
+                                .formatted(config.name(), location, config.getKeyName(NODE_CREDENTIAL_LOCATIONS)));
+            }
+            return credentials;
+        });
     }
 
     Supplier<Metastore> createConnector(GarbageRecorder garbage) {

@@ -205,6 +205,7 @@ abstract class CatalogFixture {
                 new CatalogCalls("lake", List.of(), new OutageRetry(Duration.ZERO)),
                 () -> openMetastore(recorder),
                 recorder,
+                storage,
                 new FooterCache(),
                 new WarehouseIdentity("lake", "warehouse-id", null, warehouse, null, false),
                 MountChecks.NONE,

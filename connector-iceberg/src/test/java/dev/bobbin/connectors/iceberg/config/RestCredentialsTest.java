@@ -135,6 +135,22 @@ class RestCredentialsTest {
     }
 
     @Test
+    void filesWithoutVendedCredentialsNeedTheOperatorsConsent() {
+        Lakehouse planner = connectNode(OAUTH2);
+        planner.createSchema("s");
+        planner.execute(planner.prepareCreate("t", DEFINITION, SaveMode.FAIL, ROWS));
+        proxy.prefixChooser = _ -> "s3://bucket/other";
+
+        assertThatThrownBy(() -> connectNode(OAUTH2).readRows("t")).hasMessageContaining("node-credentials-locations");
+        assertThat(unauthorizedRequests).isEmpty();
+
+        Map<String, String> settings = new HashMap<>(OAUTH2);
+        settings.put("node-credentials-locations", "s3://bucket/lake/");
+        assertThat(connectNode(settings).readRows("t")).isEqualTo(ROWS);
+        unauthorizedRequests.clear();
+    }
+
+    @Test
     void replacesARevokedTokenAndQuotesNoSecret() {
         Lakehouse node = connectNode(OAUTH2);
         node.createSchema("s");
