@@ -63,6 +63,15 @@ class GatewayStatementTest {
     }
 
     @Test
+    void aStatementWithoutTasksIsQueuedOnlyInTheGateway() {
+        SimulatedClient client = cluster.submit(
+                QuerySpec.of(StageSpec.of(0, 1, List.of(), 100).withBehavior(Behavior.ONLY_COMMITS)), SESSION, 8500L);
+        cluster.runUntilDone(client);
+
+        assertThat(client.status.statistics().queuedMillis()).isEqualTo(8500);
+    }
+
+    @Test
     void aDetachedWriteCommitsWithoutAGateway() {
         SimulatedClient client = cluster.submit(INSERT, SESSION.withProperties(Map.of("detached", "true")), 0L);
         cluster.events.runFor(60_000);

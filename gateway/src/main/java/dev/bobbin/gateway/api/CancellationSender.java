@@ -7,12 +7,13 @@ import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.routing.SettingsLoader;
-import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.transfer.MovableReads;
 import dev.bobbin.gateway.transfer.ReadMover;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.OutgoingRequest;
+import dev.bobbin.http.protocol.ProtocolHeaders;
+import dev.bobbin.http.protocol.StatementEffect;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -78,9 +79,16 @@ public final class CancellationSender {
         }
         PendingRequest cancellation = PendingRequest.ofCancellation(queryId, request);
         if (mover.findKnownTransfer(queryId).isEmpty()) {
+            // The cluster's reply is final for a write, which must not depend on the store.
+            boolean isWrite = mover.isLiveWrite(queryId);
             HttpReply reply = sendToCluster(cancellation, request, deadline);
-            if (!hasMoved(queryId)) {
+            if (isWrite
+                    || reply.headers().contains(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name())
+                    || mover.isOwnerConfirmed(queryId)) {
                 return reply;
+            }
+            if (mover.findKnownTransfer(queryId).isEmpty()) {
+                return deferCancellation(cancellation, reply);
             }
         }
         QueryId targetId = mover.resolveQueryId(queryId);
@@ -92,13 +100,22 @@ public final class CancellationSender {
                 : reply;
     }
 
-    private boolean hasMoved(QueryId queryId) throws InterruptedException {
-        try {
-            return mover.verifyOwner(queryId).isPresent();
-        } catch (StoreUnavailableException _) {
-            // The cluster's reply is final for a write, which never moves, and must not depend on the store.
-            return false;
+    /** Only the store can tell whether the query runs again in another cluster, so the request waits for it. */
+    private HttpReply deferCancellation(PendingRequest cancellation, HttpReply firstReply) {
+        if (firstReply.status() == HttpStatus.FORBIDDEN_403) {
+            return firstReply;
         }
+        QueryId queryId = cancellation.queryId();
+        settings.findCluster(queryId.getClusterId()).ifPresent(cluster -> {
+            var _ = pendingRequests.addRequest(cluster, cancellation);
+        });
+        return createUnconfirmedReply(
+                queryId, QueryQueue.STORE_OUTAGE_REASON + ", and the query may have moved to another cluster");
+    }
+
+    /** Returns whether the cluster in {@code queryId} can decide a kill alone. */
+    boolean isOwnerConfirmed(QueryId queryId) throws InterruptedException {
+        return mover.isLiveWrite(queryId) || mover.isOwnerConfirmed(queryId);
     }
 
     private HttpReply sendToCluster(PendingRequest cancellation, OutgoingRequest request, Deadline deadline)

@@ -124,7 +124,7 @@ public final class LateCancellations implements AutoCloseable {
             database.update(
                     "DELETE FROM late_cancellation WHERE refused_millis < ?", epochMillis - retention.toMillis());
             database.update(
-                    "INSERT INTO late_cancellation (query_id, refused_millis) VALUES (?, ?) ON CONFLICT DO NOTHING",
+                    "INSERT INTO late_cancellation (query_id, refused_millis) VALUES (?, ?) ON CONFLICT (query_id) DO NOTHING",
                     queryId.value(),
                     epochMillis);
             unsavedEpochMillis.remove(queryId);

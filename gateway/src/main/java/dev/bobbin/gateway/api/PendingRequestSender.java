@@ -146,7 +146,8 @@ public final class PendingRequestSender implements AutoCloseable {
                     deliveryPermits.get(new DeliveryGroup(request.queryId().getClusterId(), request.isHeartbeat()));
             permits.acquire();
             try {
-                if (deliverRequest(request)) {
+                QueryId targetId = mover.resolveQueryId(request.queryId());
+                if (deliverRequest(request) && (request.isHeartbeat() || mover.isOwnerConfirmed(targetId))) {
                     undelivered.remove(request.queryId(), request);
                     ownHeartbeats.remove(request);
                     delivered.add(request);

@@ -4,7 +4,6 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
-import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.routing.ClientStatement;
@@ -84,11 +83,11 @@ public final class ProcedureCalls {
     }
 
     /**
-     * The target's cluster normally runs the call. The gateway does it if the target waits in the gateway, or if the cluster
+     * The target's cluster normally runs the call. The gateway does it if the target waits in the gateway or may have moved, or if the cluster
      * refuses the call, because a kill is most needed when a queue is full.
      */
     DispatchResult killQuery(ClientStatement statement, QueryId target) throws InterruptedException {
-        if (!target.getClusterId().equals(ClusterDefinition.GATEWAY_ID)) {
+        if (canceler.isOwnerConfirmed(target)) {
             DispatchResult result =
                     dispatcher.dispatch(dispatcher.selectRoute(statement), () -> Optional.of(statement));
             if (!(result instanceof DispatchResult.Answered answered

@@ -67,6 +67,11 @@ public final class QueryCanceler {
                 target -> QueryApi.createRequest("DELETE", target.value(), principal));
     }
 
+    /** See {@link CancellationSender#isOwnerConfirmed}. */
+    boolean isOwnerConfirmed(QueryId queryId) throws InterruptedException {
+        return !queryId.getClusterId().equals(ClusterDefinition.GATEWAY_ID) && sender.isOwnerConfirmed(queryId);
+    }
+
     private HttpReply stopQuery(
             QueryId queryId, @Nullable String slug, Principal principal, Failure failure, ClusterRequest request)
             throws InterruptedException {

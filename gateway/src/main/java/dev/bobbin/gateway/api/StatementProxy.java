@@ -83,6 +83,7 @@ public final class StatementProxy {
     private final Dispatcher dispatcher;
     private final QueryQueue queue;
     private final QueryHistory history;
+    private final RefusalRecorder refusals;
     private final ProcedureCalls procedures;
     private final CancellationSender cancellations;
     private final QueryCanceler canceler;
@@ -121,6 +122,7 @@ public final class StatementProxy {
         this.dispatcher = dispatcher;
         this.queue = queue;
         this.history = history;
+        refusals = new RefusalRecorder(history);
         this.procedures = procedures;
         this.cancellations = cancellations;
         this.canceler = canceler;
@@ -180,24 +182,27 @@ public final class StatementProxy {
         long sizeBytes = contentLength < 0 ? UNKNOWN_BODY_BYTES : contentLength;
         if (!submissionMemory.reserveBytes(call, principal.user(), sizeBytes, finalDeadline)) {
             call.discardBody();
-            return StatementResponse.refuse(
+            HttpReply refusal = StatementResponse.refuse(
                     getBaseUri(call),
                     Failure.of(
                             StandardErrorCode.QUERY_QUEUE_FULL,
                             "The gateway had no memory for a statement of %d bytes within %d s. Submit fewer large statements at once"
                                     .formatted(sizeBytes, MAX_POST_HOLD_TIME.toSeconds())));
+            return refusals.recordIfRefused(refusal, "", principal, call.getHeaders());
         }
         try {
             // The time of the upload does not count, because the client's timeout begins after it.
             Duration memoryWait = MAX_POST_HOLD_TIME.minus(finalDeadline.getRemaining());
-            return submitBody(call, principal, memoryWait);
+            String sql = call.readBody();
+            return refusals.recordIfRefused(
+                    submitBody(call, sql, principal, memoryWait), sql, principal, call.getHeaders());
         } finally {
             submissionMemory.releaseBytes(principal.user(), sizeBytes);
         }
     }
 
-    private HttpReply submitBody(HttpCall call, Principal principal, Duration elapsed) throws InterruptedException {
-        String sql = call.readBody();
+    private HttpReply submitBody(HttpCall call, String sql, Principal principal, Duration elapsed)
+            throws InterruptedException {
         try {
             ClientStatement statement = ClientStatement.create(
                     sql, getBaseUri(call), authenticator.applySessionUser(principal, call.getHeaders()));

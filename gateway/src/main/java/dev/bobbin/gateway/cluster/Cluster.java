@@ -133,6 +133,15 @@ public final class Cluster implements AutoCloseable {
         coordinators.pollCoordinators();
     }
 
+    /** Returns whether a definition with {@code uris} describes the coordinators that this connection reaches. */
+    boolean hasCoordinators(List<URI> uris) {
+        return uris.equals(definition.coordinators()) || coordinators.followsAddresses(uris);
+    }
+
+    void deleteAddresses() {
+        coordinators.deleteAddresses();
+    }
+
     void setDefinition(ClusterDefinition definition) {
         this.definition = definition;
     }
@@ -223,6 +232,11 @@ public final class Cluster implements AutoCloseable {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Returns the queries that the latest listing shows as live or unread. */
+    public List<QueryId> getListedBlockingIds() {
+        return listedBlockingIds;
     }
 
     public long getListedStateCount() {

@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.cluster;
 
+import com.google.common.collect.Maps;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.InternalHttpClient;
 import dev.bobbin.http.protocol.QuerySummary;
@@ -69,7 +70,7 @@ public final class ClusterRegistry implements AutoCloseable {
         SortedMap<String, Cluster> next = new TreeMap<>();
         for (ClusterDefinition definition : definitions) {
             Cluster cluster = previous.get(definition.id());
-            if (cluster != null && cluster.getDefinition().coordinators().equals(definition.coordinators())) {
+            if (cluster != null && cluster.hasCoordinators(definition.coordinators())) {
                 cluster.setDefinition(definition);
             } else {
                 cluster = new Cluster(
@@ -81,10 +82,12 @@ public final class ClusterRegistry implements AutoCloseable {
         previous.values().stream()
                 .filter(cluster -> !next.containsValue(cluster))
                 .forEach(Cluster::close);
+        Maps.difference(previous, next).entriesOnlyOnLeft().values().forEach(Cluster::deleteAddresses);
     }
 
     @Override
-    public void close() {
-        setDefinitions(List.of());
+    public synchronized void close() {
+        clusters.values().forEach(Cluster::close);
+        clusters = new TreeMap<>();
     }
 }

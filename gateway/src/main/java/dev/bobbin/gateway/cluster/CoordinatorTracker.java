@@ -14,6 +14,7 @@ import dev.bobbin.http.protocol.MemberListing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +65,20 @@ final class CoordinatorTracker implements AutoCloseable {
 
     List<URI> getCoordinators() {
         return addresses.current();
+    }
+
+    /** Returns whether {@code uris} are the addresses with which this tracker began, or those to which they have led. */
+    boolean followsAddresses(List<URI> uris) {
+        return uris.equals(addresses.defined()) || uris.equals(addresses.current());
+    }
+
+    /** Deletes the stored addresses, which would otherwise apply to a new cluster with the same definition. */
+    synchronized void deleteAddresses() {
+        try {
+            Files.deleteIfExists(file.path());
+        } catch (IOException e) {
+            LOG.warn("Cannot delete {}: {}", file.path(), e.toString());
+        }
     }
 
     /** Asks every coordinator, since the leader may be one that this gateway does not know yet. */

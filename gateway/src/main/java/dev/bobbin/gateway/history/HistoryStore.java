@@ -22,9 +22,9 @@ public final class HistoryStore {
             StoredJson.createRowMapper("query_history", QuerySummary.class);
 
     private static final String INSERT =
-            "INSERT INTO query_history VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING";
+            "INSERT INTO query_history VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (query_id) DO NOTHING";
     private static final String INSERT_PENDING_USAGE =
-            "INSERT INTO pending_usage VALUES (?, ?, TRUE) ON CONFLICT DO NOTHING";
+            "INSERT INTO pending_usage VALUES (?, ?, TRUE) ON CONFLICT (query_id) DO NOTHING";
     private static final String UNKNOWN_OUTCOME_PATTERN =
             createErrorPattern(GatewayErrorCode.QUERY_OUTCOME_UNKNOWN.name());
     private static final String CANCELED_PATTERN = createErrorPattern(StandardErrorCode.USER_CANCELED.name());

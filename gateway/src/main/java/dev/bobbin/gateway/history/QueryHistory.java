@@ -146,6 +146,11 @@ public final class QueryHistory implements AutoCloseable {
                 new Failure(query.errorName(), code.getNumber(), code.getType(), false, query.errorMessage(), null));
     }
 
+    /** Adds a statement that neither the queue nor a cluster has taken. */
+    public void addRefusal(QuerySummary query) {
+        buffer.add(query);
+    }
+
     public Optional<QueryReport> findReport(QueryId queryId) {
         return reports.find(queryId);
     }

@@ -30,7 +30,7 @@ public final class ReportStore {
 
     void addPending(List<QuerySummary> queries) {
         database.updateAll(
-                "INSERT INTO query_report VALUES (?, ?, ?, ?, NULL) ON CONFLICT DO NOTHING",
+                "INSERT INTO query_report VALUES (?, ?, ?, ?, NULL) ON CONFLICT (query_id) DO NOTHING",
                 queries.stream()
                         .<@Nullable Object[]>map(query -> new @Nullable Object[] {
                             query.queryId().value(),

@@ -25,7 +25,7 @@ final class PendingLogins {
         long nowEpochMillis = System.currentTimeMillis();
         database.update("DELETE FROM pending_login WHERE expiry_epoch_millis < ?", nowEpochMillis);
         database.update(
-                "INSERT INTO pending_login (login_id, encrypted_result, expiry_epoch_millis) VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+                "INSERT INTO pending_login (login_id, encrypted_result, expiry_epoch_millis) VALUES (?, ?, ?) ON CONFLICT (login_id) DO NOTHING",
                 loginId,
                 encryptedResult,
                 nowEpochMillis + OpenIdLogin.LOGIN_TIMEOUT.toMillis());

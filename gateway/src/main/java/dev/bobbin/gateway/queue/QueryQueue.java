@@ -474,8 +474,14 @@ public final class QueryQueue implements AutoCloseable {
                     entry.waitReason().set(deferred.reason());
                     waitReasons.put(deferred.wholeGroup() ? groupKey : userKey, deferred.reason());
                 }
-                case DispatchResult.Answered answered ->
-                    announceAndResolve(query, createOutcome(answered.reply(), ownerLookup.mayHaveRun(query)));
+                case DispatchResult.Answered answered -> {
+                    Optional<Failure> refusal = StatementResponse.findRefusal(answered.reply());
+                    if (refusal.isPresent()) {
+                        failQuery(query, refusal.get());
+                    } else {
+                        announceAndResolve(query, createOutcome(answered.reply(), ownerLookup.mayHaveRun(query)));
+                    }
+                }
             }
         } catch (BobbinException e) {
             failQuery(query, e.getFailure());

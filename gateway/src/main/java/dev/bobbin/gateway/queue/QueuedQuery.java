@@ -29,11 +29,12 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
             DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     static QueuedQuery create(ClientStatement statement) {
-        String time = formatIdPrefix(statement.session().startEpochMillis());
-        return new QueuedQuery(
-                new QueryId(time + "_" + createRandomHex(8) + "_" + ClusterDefinition.GATEWAY_ID),
-                createRandomHex(16),
-                statement);
+        return new QueuedQuery(createQueryId(statement.session().startEpochMillis()), createRandomHex(16), statement);
+    }
+
+    /** Returns an ID for a statement that no cluster has registered. */
+    public static QueryId createQueryId(long epochMillis) {
+        return new QueryId(formatIdPrefix(epochMillis) + "_" + createRandomHex(8) + "_" + ClusterDefinition.GATEWAY_ID);
     }
 
     static String formatIdPrefix(long epochMillis) {

@@ -1,5 +1,7 @@
 package dev.bobbin.gateway.routing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.bobbin.core.error.BobbinException;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 public record ClientStatement(String sql, String baseUri, List<Header> headers, Session session) {
     private static final String EXTRA_CREDENTIAL = "X-Trino-Extra-Credential";
 
-    /** Bounds the values that stay in the heap whole while a query waits or is listed. */
-    private static final int MAX_NAME_LENGTH = 2048;
+    /** Bounds the values that stay in the heap whole while a query waits or is listed. PostgreSQL indexes at most 2,704 bytes. */
+    private static final int MAX_NAME_BYTES = 2048;
 
     public record Header(String name, String value) {}
 
@@ -50,18 +53,23 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
                 .filter(field -> field.is(ProtocolHeaders.GROUPS)
                         || (field.getLowerCaseName().startsWith(Ascii.toLowerCase(ProtocolHeaders.TRINO_PREFIX))
                                 && !field.is(EXTRA_CREDENTIAL)))
-                .map(field -> new Header(field.getName(), Strings.nullToEmpty(field.getValue())))
+                .map(ClientStatement::createHeader)
                 .toList();
         return new ClientStatement(
                 sql, baseUri, headers, SessionHeaders.parseSession(requestHeaders, startEpochMillis, 0));
     }
 
+    private static Header createHeader(HttpField field) {
+        return new Header(field.getName(), Strings.nullToEmpty(field.getValue()));
+    }
+
     private static void checkLength(String headerName, @Nullable String value) {
-        if (value != null && value.length() > MAX_NAME_LENGTH) {
+        int sizeBytes = value == null ? 0 : value.getBytes(UTF_8).length;
+        if (sizeBytes > MAX_NAME_BYTES) {
             throw new BobbinException(
                     StandardErrorCode.GENERIC_USER_ERROR,
-                    "Header %s has %d characters, above the limit of %d"
-                            .formatted(headerName, value.length(), MAX_NAME_LENGTH));
+                    "Header %s has %d bytes in UTF-8, above the limit of %d"
+                            .formatted(headerName, sizeBytes, MAX_NAME_BYTES));
         }
     }
 
@@ -84,7 +92,11 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
                             ? header.value().replace(oldId.value(), newId.value())
                             : header.value());
         }
-        return create(sql.replace(oldId.value(), newId.value()), baseUri, fields, session.startEpochMillis());
+        return new ClientStatement(
+                sql.replace(oldId.value(), newId.value()),
+                baseUri,
+                fields.stream().map(ClientStatement::createHeader).toList(),
+                SessionHeaders.parseSession(fields, session.startEpochMillis(), 0));
     }
 
     public Optional<SegmentOptions> findSegmentOptions() {

@@ -154,10 +154,30 @@ public final class Dispatcher {
         }
         try {
             return requiredClusterId.isPresent()
-                    ? dispatchToOwner(requiredClusterId.get(), claim)
+                    ? dispatchWithinLimit(requiredClusterId.get(), claim)
                     : dispatchToGroup(route.group(), limit.isPresent(), claim);
         } finally {
             releaseUser(user);
+        }
+    }
+
+    /** A draining cluster still takes the statements of its transactions, but a full one does not. */
+    private DispatchResult dispatchWithinLimit(String clusterId, Supplier<Optional<ClientStatement>> claim)
+            throws InterruptedException {
+        Cluster cluster = clusters.find(clusterId).orElse(null);
+        if (cluster == null || cluster.getDefinition().maxLiveQueries() == 0) {
+            return dispatchToOwner(clusterId, claim);
+        }
+        var _ = cluster.awaitQueryCount();
+        if (reserveCluster(List.of(cluster), false).isEmpty()) {
+            boolean outage = cluster.getLeader().findReport().isEmpty();
+            return new DispatchResult.Deferred(
+                    "Cluster " + clusterId + (outage ? " has no leader" : " is full"), outage);
+        }
+        try {
+            return dispatchToOwner(clusterId, claim);
+        } finally {
+            releaseCluster(cluster);
         }
     }
 

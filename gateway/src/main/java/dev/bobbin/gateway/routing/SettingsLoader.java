@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -130,7 +131,7 @@ public final class SettingsLoader implements AutoCloseable {
         Settings loaded;
         try {
             loaded = store.load();
-            if (removeStoredAddresses(loaded)) {
+            if (updateStoredAddresses(loaded)) {
                 loaded = store.load();
             }
         } catch (StoreUnavailableException e) {
@@ -147,22 +148,35 @@ public final class SettingsLoader implements AutoCloseable {
     }
 
     /**
-     * With stored addresses, a configured cluster would remain after its removal from {@code gateway.clusters}. Returns whether
-     * the store may have changed.
+     * Stores the present coordinators of each added cluster, since a new gateway has no other addresses. It stores none for a configured
+     * cluster, which would otherwise remain after its removal from {@code gateway.clusters}. Returns whether the store may have changed.
      */
-    private boolean removeStoredAddresses(Settings loaded) {
+    private boolean updateStoredAddresses(Settings loaded) {
         boolean changed = false;
         try {
             for (ClusterDefinition cluster : loaded.clusters()) {
-                if (isConfigured(cluster.id()) && !cluster.coordinators().isEmpty()) {
-                    store.updateCluster(cluster.id(), stored -> stored.withCoordinators(List.of()));
+                List<URI> previous = cluster.coordinators();
+                List<URI> current = isConfigured(cluster.id()) ? List.of() : findCurrentAddresses(cluster);
+                if (!previous.isEmpty() && !Set.copyOf(current).equals(Set.copyOf(previous))) {
+                    store.updateCluster(
+                            cluster.id(),
+                            stored ->
+                                    stored.coordinators().equals(previous) ? stored.withCoordinators(current) : stored);
                     changed = true;
                 }
             }
         } catch (StoreUnavailableException e) {
-            LOG.debug("The next reload removes the stored addresses of the configured clusters", e);
+            LOG.debug("The next reload updates the stored addresses of the clusters", e);
         }
         return changed;
+    }
+
+    /** Returns the addresses of {@code stored} unless this gateway already uses that definition, and reaches its leader. */
+    private List<URI> findCurrentAddresses(ClusterDefinition stored) {
+        return clusters.find(stored.id())
+                .filter(cluster -> cluster.getDefinition().equals(stored) && cluster.hasRecentListing())
+                .map(Cluster::getCoordinators)
+                .orElse(stored.coordinators());
     }
 
     public boolean hasStoredAddresses(String clusterId) {

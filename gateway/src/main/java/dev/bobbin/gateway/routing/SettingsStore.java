@@ -24,7 +24,10 @@ public final class SettingsStore {
 
     public void saveCluster(ClusterDefinition cluster) {
         String json = StoredJson.encode(cluster);
-        if (database.update("INSERT INTO cluster_definition VALUES (?, ?) ON CONFLICT DO NOTHING", cluster.id(), json)
+        if (database.update(
+                        "INSERT INTO cluster_definition VALUES (?, ?) ON CONFLICT (cluster_id) DO NOTHING",
+                        cluster.id(),
+                        json)
                 == 0) {
             database.update(
                     "UPDATE cluster_definition SET definition_json = ? WHERE cluster_id = ?", json, cluster.id());

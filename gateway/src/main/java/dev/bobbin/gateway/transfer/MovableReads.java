@@ -2,6 +2,7 @@ package dev.bobbin.gateway.transfer;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.SessionProperties;
@@ -89,6 +90,7 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
             .asMap());
 
     private final PeriodicTask writer;
+    private Map<String, List<QueryId>> previousListings = Map.of();
     private Deadline nextCleanup = Deadline.after(CLEANUP_DELAY);
 
     public MovableReads(Database database, ClusterRegistry clusters) {
@@ -185,6 +187,7 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
         saveReads(registrations.values().stream()
                 .filter(registration -> closing || registration.saveDeadline().hasPassed())
                 .toList());
+        removeReleasedReads();
         if (nextCleanup.hasPassed()) {
             listSavedBefore(System.currentTimeMillis() - CLEANUP_DELAY.toMillis()).stream()
                     .filter(createEndedFilter())
@@ -211,6 +214,17 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
         batch.forEach(removals::remove);
     }
 
+    /** A finished query keeps its state when {@code kill_query} or a limit releases its result. A move would compute that result again. */
+    private void removeReleasedReads() {
+        Map<String, List<QueryId>> listings = clusters.getAll().stream()
+                .filter(Cluster::hasListing)
+                .collect(Collectors.toMap(Cluster::getId, Cluster::getListedBlockingIds));
+        listings.forEach((clusterId, listedIds) -> Sets.difference(
+                        Set.copyOf(previousListings.getOrDefault(clusterId, List.of())), Set.copyOf(listedIds))
+                .forEach(queryId -> removeRead(queryId, HttpFields.EMPTY)));
+        previousListings = listings;
+    }
+
     private void saveReads(List<Registration> batch) {
         if (batch.isEmpty()) {
             return;
@@ -233,7 +247,7 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
             }
         }
         database.updateAll(
-                "INSERT INTO movable_read (query_id, user_name, saved_millis, read_checksum, read_json) VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+                "INSERT INTO movable_read (query_id, user_name, saved_millis, read_checksum, read_json) VALUES (?, ?, ?, ?, ?) ON CONFLICT (query_id) DO NOTHING",
                 rows);
         batch.forEach(registration -> registrations.remove(registration.queryId()));
     }

@@ -22,6 +22,18 @@ final class ReadClassifier {
     private static final Set<Integer> EXPLAIN_KEYWORDS =
             Set.of(SqlBaseLexer.EXPLAIN, SqlBaseLexer.ANALYZE, SqlBaseLexer.VERBOSE);
 
+    private static final Set<Integer> WRITE_KEYWORDS = Set.of(
+            SqlBaseLexer.INSERT,
+            SqlBaseLexer.UPDATE,
+            SqlBaseLexer.DELETE,
+            SqlBaseLexer.MERGE,
+            SqlBaseLexer.TRUNCATE,
+            SqlBaseLexer.CREATE,
+            SqlBaseLexer.ALTER,
+            SqlBaseLexer.DROP,
+            SqlBaseLexer.REFRESH,
+            SqlBaseLexer.CALL);
+
     private ReadClassifier() {}
 
     static boolean isRead(String sql, Map<String, String> preparedStatements) {
@@ -41,6 +53,11 @@ final class ReadClassifier {
                 .map(Map.Entry::getValue)
                 .toList();
         return !candidates.isEmpty() && candidates.stream().allMatch(candidate -> isQuery(readPrefix(candidate)));
+    }
+
+    /** Returns whether the start of a statement, as a listing has it, proves that it is no read. */
+    static boolean isKnownWrite(String sqlPrefix) {
+        return WRITE_KEYWORDS.contains(readPrefix(sqlPrefix).getFirst().getType());
     }
 
     private static boolean isQuery(List<Token> tokens) {

@@ -15,6 +15,7 @@ import dev.bobbin.gateway.routing.DispatchResult;
 import dev.bobbin.gateway.routing.Dispatcher;
 import dev.bobbin.gateway.store.CorruptRecordException;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.ConcurrentCalls;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
@@ -95,6 +96,22 @@ public final class ReadMover implements AutoCloseable {
     /** See {@link TransferProtocol#verifyOwner}. */
     public Optional<Transfer> verifyOwner(QueryId queryId) throws InterruptedException {
         return reads.mayBeSaved(queryId) ? protocol.verifyOwner(queryId) : Optional.empty();
+    }
+
+    /** Returns whether the query is live and a write, which never moves. */
+    public boolean isLiveWrite(QueryId queryId) {
+        return clusters.find(queryId.getClusterId()).stream()
+                .flatMap(cluster -> cluster.getLiveQueries().getAll().stream())
+                .anyMatch(query -> query.queryId().equals(queryId) && ReadClassifier.isKnownWrite(query.sql()));
+    }
+
+    /** Returns whether the query has certainly not moved. */
+    public boolean isOwnerConfirmed(QueryId queryId) throws InterruptedException {
+        try {
+            return verifyOwner(queryId).isEmpty();
+        } catch (StoreUnavailableException _) {
+            return false;
+        }
     }
 
     /** Returns whether a query of the lost cluster {@code source} waits for its move, as it does while the other clusters are full. */

@@ -63,7 +63,7 @@ final class TransferStore implements TransferProtocol.Records {
         boolean inserted = database.update(
                         """
                         INSERT INTO query_transfer (query_id, moved_millis, transfer_json)
-                        SELECT query_id, ?, ? FROM movable_read WHERE query_id = ? ON CONFLICT DO NOTHING""",
+                        SELECT query_id, ?, ? FROM movable_read WHERE query_id = ? ON CONFLICT (query_id) DO NOTHING""",
                         System.currentTimeMillis(),
                         StoredJson.encode(transfer),
                         transfer.sourceId().value())

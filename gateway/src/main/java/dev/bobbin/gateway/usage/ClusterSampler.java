@@ -79,7 +79,7 @@ final class ClusterSampler {
         spools.forEach(spoolSamples::remove);
         List<NodeSample> nodes = List.copyOf(nodeSamples);
         database.updateAll(
-                "INSERT INTO unhealthy_node_sample VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+                "INSERT INTO unhealthy_node_sample VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT (minute_millis, cluster_id, node_id, node_state) DO NOTHING",
                 nodes.stream()
                         .<@Nullable Object[]>map(node -> new @Nullable Object[] {
                             node.key().minuteMillis(),

@@ -78,14 +78,12 @@ record CompletedQuery(QuerySummary summary, @Nullable QueryReport report) {
                 : RuntimeProcedure.RESUME_QUERY.findQueryId(parts.sql(), parts.preparedStatements());
     }
 
-    /** A statement that finishes without tasks skips admission. One that ends in the gateways has only waited. */
+    /** A statement that ends in the gateways has only waited. */
     long getQueuedMillis() {
         if (report == null) {
             return summary.queryId().getClusterId().equals(ClusterDefinition.GATEWAY_ID) ? summary.elapsedMillis() : 0;
         }
-        return summary.taskCount() == 0 && summary.errorName() == null
-                ? 0
-                : report.statistics().queuedMillis();
+        return report.statistics().queuedMillis();
     }
 
     /** Returns one line of JSON. */

@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.usage;
 
+import com.google.common.collect.Lists;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.util.Deadline;
 import java.io.IOException;
@@ -16,6 +17,9 @@ final class EventSender {
     static final Duration CLAIM_DURATION = Duration.ofMinutes(1);
     private static final Duration MAX_BATCH_TIME = Duration.ofSeconds(20);
 
+    /** @param claimExpiryMillis 0 before the first attempt, and the time of the last one after a failure */
+    private record PendingEvent(String queryId, long claimExpiryMillis) {}
+
     private final Database database;
     private final String sinkName;
     private final EventSink sink;
@@ -28,23 +32,25 @@ final class EventSender {
 
     static Database.Update createInsert(String sinkName, CompletedQuery query) {
         return new Database.Update(
-                "INSERT INTO pending_event VALUES (?, ?, ?, 0) ON CONFLICT DO NOTHING",
+                "INSERT INTO pending_event VALUES (?, ?, ?, 0) ON CONFLICT (sink_name, query_id) DO NOTHING",
                 List.of(sinkName, query.summary().queryId().value(), query.getEndEpochMillis()));
     }
 
     /** Stops at the first failure. That event is retried after all others, so one that the sink always refuses blocks none. */
     void sendBatch(long nowMillis) throws InterruptedException {
-        List<String> queryIds = database.query(
-                "SELECT query_id FROM pending_event WHERE sink_name = ? AND claim_expiry_millis <= ? ORDER BY claim_expiry_millis, query_id LIMIT ?",
-                row -> row.getString(1),
+        List<PendingEvent> events = database.query(
+                "SELECT query_id, claim_expiry_millis FROM pending_event WHERE sink_name = ? AND claim_expiry_millis <= ? ORDER BY claim_expiry_millis, query_id LIMIT ?",
+                row -> new PendingEvent(row.getString(1), row.getLong(2)),
                 sinkName,
                 nowMillis,
                 BATCH_SIZE);
+        List<String> queryIds = Lists.transform(events, PendingEvent::queryId);
         if (queryIds.isEmpty() || !claimEvents(queryIds, nowMillis)) {
             return;
         }
         SortedMap<String, Database.Update> outcomes = new TreeMap<>();
-        queryIds.forEach(queryId -> outcomes.put(queryId, createRelease(queryId, 0)));
+        events.forEach(
+                event -> outcomes.put(event.queryId(), createRelease(event.queryId(), event.claimExpiryMillis())));
         Deadline deadline = Deadline.after(MAX_BATCH_TIME);
         try {
             for (String queryId : queryIds) {

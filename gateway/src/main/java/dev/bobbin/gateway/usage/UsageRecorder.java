@@ -96,7 +96,7 @@ final class UsageRecorder {
         Optional<CompletedQuery> resumed =
                 query.findResumedQueryId().flatMap(id -> CompletedQuery.find(database, id.value()));
         return new Database.Update(
-                "INSERT INTO query_usage VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+                "INSERT INTO query_usage VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (query_id) DO NOTHING",
                 List.of(
                         summary.queryId().value(),
                         summary.user(),

@@ -12,6 +12,7 @@ import dev.bobbin.gateway.cluster.LeaderReport;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.history.HistoryStore;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.io.IOException;
@@ -154,6 +155,33 @@ class UsageStoreTest {
         new EventSender(database, "sink", event -> sentIds.add(parseQueryId(event))).sendBatch(3);
 
         assertThat(sentIds).containsExactly("b_c1", "a_c1");
+    }
+
+    @Test
+    void severalRefusedEventsBlockNoOther() {
+        List<String> sentIds = new ArrayList<>();
+        EventSender sender = new EventSender(database, "sink", event -> {
+            if (!parseQueryId(event).equals("c_c1")) {
+                throw new IOException("Refused");
+            }
+            sentIds.add(parseQueryId(event));
+        });
+        recordQueries("a_c1", "b_c1", "c_c1");
+        for (long nowMillis : List.of(1L, 2L, 3L)) {
+            assertThatThrownBy(() -> sender.sendBatch(nowMillis)).hasRootCauseMessage("Refused");
+        }
+
+        assertThat(sentIds).containsExactly("c_c1");
+    }
+
+    /** A table lacks its key while {@code pg_restore} runs, and a duplicate would keep that from creating it. */
+    @Test
+    void nothingIsInsertedIntoATableWithoutItsKey() {
+        database.update("CREATE TABLE restored AS SELECT * FROM pending_usage");
+        database.update("DROP TABLE pending_usage");
+        database.update("ALTER TABLE restored RENAME TO pending_usage");
+
+        assertThatThrownBy(() -> recordQueries("a_c1")).isInstanceOf(StoreUnavailableException.class);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.bobbin.http.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.ErrorType;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.SourceLocation;
 import dev.bobbin.core.id.QueryId;
@@ -11,6 +12,7 @@ import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.Json;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -78,6 +80,23 @@ public final class StatementResponse {
     /** Returns the response to a statement that no cluster will run. */
     public static HttpReply refuse(String baseUri, Failure failure) {
         return new StatementResponse(baseUri, REFUSED_QUERY_ID, "FAILED").fail(failure);
+    }
+
+    /** Returns the failure of a reply from {@link #refuse}. */
+    public static Optional<Failure> findRefusal(HttpReply reply) {
+        if (reply.status() != HttpStatus.OK_200) {
+            return Optional.empty();
+        }
+        return Optional.of(reply.parseJson(ObjectNode.class))
+                .filter(response -> response.path("id").asString().equals(REFUSED_QUERY_ID.value()))
+                .map(response -> response.required("error"))
+                .map(error -> new Failure(
+                        error.required("errorName").asString(),
+                        error.required("errorCode").asInt(),
+                        ErrorType.valueOf(error.required("errorType").asString()),
+                        false,
+                        error.required("message").asString(),
+                        null));
     }
 
     /** Returns the {@code stats} object, for the caller to add counters. */

@@ -9,6 +9,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.api.ClusterChange;
 import dev.bobbin.http.Json;
+import dev.bobbin.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -90,6 +91,58 @@ class GatewayRoutingTest {
         }
         assertThat(getErrorName(client.post("CALL system.runtime.resume_query('q_' || 'c1')")))
                 .isEqualTo("NOT_SUPPORTED");
+    }
+
+    @Test
+    void statementOfATransactionWaitsForItsFullCluster() {
+        client.sendForJson("PUT", "/api/v1/clusters/c1", "{\"maxLiveQueries\": 1}");
+        RawClient transaction = client.withHeader("X-Trino-Transaction-Id", "20270107_120000_00001_c1");
+        JsonNode first = transaction.poll(transaction.post("wait"));
+        JsonNode second = transaction.post("pages 1");
+        assertThat(getClusterId(second)).isEqualTo("gateway");
+
+        deployment.clusters.getFirst().releaseAll();
+        transaction.finish(first);
+        assertThat(getClusterId(transaction.finish(second))).isEqualTo("c1");
+    }
+
+    @Test
+    void refusedStatementIsInTheHistory() {
+        deployment.clusters.forEach(
+                cluster -> cluster.refusal = Failure.of(StandardErrorCode.QUERY_QUEUE_FULL, "The queue is full"));
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        JsonNode queued = client.post("wait");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        for (JsonNode refusal : List.of(
+                client.finish(queued),
+                client.post("wait"),
+                client.withHeader("X-Trino-Time-Zone", "Mars").post("wait"))) {
+            assertThat(client.getJson("/api/v1/queries/" + getId(refusal))
+                            .at("/summary/errorName")
+                            .asString())
+                    .isEqualTo(getErrorName(refusal));
+        }
+        Await.until(() ->
+                client.getJson("/api/v1/usage").at("/totals/failedQueryCount").asInt() == 3);
+    }
+
+    @Test
+    @ExpectedFailure("canceled-queued-statement-counts-twice")
+    void statementThatIsCanceledWhileItLeavesTheQueueHasOneEntry() {
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
+        JsonNode queued = client.post("wait");
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        cluster.registrationListener = () -> client.getStatus("DELETE", RawClient.getNextPath(queued));
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        Await.until(() -> cluster.queries.values().stream().anyMatch(query -> query.end.isDone()));
+        cluster.registrationListener = () -> {};
+        JsonNode marker = client.finish(client.post("fail"));
+        Await.until(
+                () -> client.getJson("/api/v1/queries?state=FAILED").toString().contains(getId(marker)));
+
+        assertThat(client.getJson("/api/v1/queries?text=wait")).hasSize(1);
     }
 
     @Test

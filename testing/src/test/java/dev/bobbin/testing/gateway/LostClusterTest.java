@@ -159,6 +159,47 @@ class LostClusterTest {
     }
 
     @Test
+    void aFinishedReadWhoseResultIsReleasedDoesNotRunAgain() {
+        start(Map.of());
+        JsonNode released = client.finish(client.post("CALL system.runtime.submit_query('TABLE released')"));
+        JsonNode running = client.finish(client.post("CALL system.runtime.submit_query('TABLE running')"));
+        JsonNode marker = client.finish(client.post("CALL system.runtime.submit_query('INSERT')"));
+        deployment.stopGateway("first");
+        client = deployment.startReadyGateway("second");
+        deployment.getQuery(released).hasReader = true;
+        finishAndAwaitListing(released);
+        // The cluster runs kill_query, which does not change the state of a finished query.
+        deployment.getQuery(released).hasReader = false;
+        finishAndAwaitListing(marker);
+
+        declareLost(source);
+        Await.until(() -> target.countStarted() > 0);
+
+        assertThat(target.queries.values())
+                .extracting(query -> query.sql)
+                .containsExactly(deployment.getQuery(running).sql);
+    }
+
+    private void finishAndAwaitListing(JsonNode response) {
+        deployment.getQuery(response).finish(Optional.empty());
+        Await.until(() ->
+                client.getJson("/api/v1/queries?state=FINISHED").toString().contains(getId(response)));
+    }
+
+    @Test
+    void aGatewayWithoutTheStoreConfirmsNoKillOfAMovedRead() {
+        start(Map.of());
+        String movedId = getId(moveReadAndRestoreSource());
+
+        RawClient isolated = startGatewayWithoutStore();
+
+        assertThat(isolated.getStatus("DELETE", "/api/v1/queries/" + movedId)).isEqualTo(503);
+        assertThat(getErrorName(
+                        isolated.finish(isolated.post("CALL system.runtime.kill_query('%s')".formatted(movedId)))))
+                .isEqualTo("CLUSTER_UNAVAILABLE");
+    }
+
+    @Test
     void aLaterPageNeverLeadsToTheNewRun() {
         start(Map.of());
         JsonNode read = client.poll(client.post("TABLE"));

@@ -19,6 +19,9 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.result.StoredPage;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.http.HttpReply;
+import dev.bobbin.http.protocol.CoordinatorPaths;
+import dev.bobbin.http.protocol.MemberListing;
 import dev.bobbin.spool.SavedPartition;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -55,6 +58,10 @@ final class ScriptedCluster implements AutoCloseable {
 
     volatile Failure refusal;
     volatile boolean draining;
+    /** If set, the coordinators that an operator's change has made the members. */
+    volatile List<URI> changedMembers;
+    /** Runs before a registration is answered. */
+    volatile Runnable registrationListener = () -> {};
 
     volatile int threadCount = 8;
     volatile List<NodeStatus> nodes = List.of();
@@ -74,9 +81,22 @@ final class ScriptedCluster implements AutoCloseable {
             servers.add(ClientServer.start(
                     Configuration.of(all),
                     new Coordinator(index),
-                    _ -> {},
+                    routes -> routes.add("GET", CoordinatorPaths.COORDINATORS, _ -> listMembers()),
                     new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
         }
+    }
+
+    private HttpReply listMembers() {
+        List<URI> members = changedMembers;
+        return members == null
+                ? HttpReply.ofStatus(404)
+                : HttpReply.ofJson(new MemberListing(
+                        id,
+                        1,
+                        1,
+                        members.stream()
+                                .map(uri -> new MemberListing.Entry(uri.getAuthority(), null, uri.getAuthority(), true))
+                                .toList()));
     }
 
     List<URI> getUris() {
@@ -178,6 +198,7 @@ final class ScriptedCluster implements AutoCloseable {
                 queries.put(query.id, query);
                 cancellationKeys.forEach(key -> queriesByCancellationKey.put(key, query));
                 cancelTombstonedQueries();
+                registrationListener.run();
                 return completedFuture(query.getStatus());
             });
         }

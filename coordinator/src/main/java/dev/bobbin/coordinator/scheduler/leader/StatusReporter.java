@@ -36,6 +36,7 @@ import dev.bobbin.http.protocol.StatementEffect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -264,7 +265,10 @@ final class StatusReporter {
         long endMillis = outcome == null ? context.getEpochMillis() : outcome.epochMillis();
         long queueEndMillis = query.getAdmission() == null ? endMillis : query.getAdmittedEpochMillis();
         boolean finished = outcome != null && outcome.failure() == null;
-        long queuedMillis = Math.max(0, queueEndMillis - query.getCreatedEpochMillis());
+        // A statement that finishes without tasks skips admission, so it has waited only in a gateway.
+        long queuedMillis = finished && query.getAdmission() == null
+                ? Objects.requireNonNullElse(query.getRegistration().gatewayWaitMillis(), 0L)
+                : Math.max(0, queueEndMillis - query.getCreatedEpochMillis());
         long elapsedMillis = Math.max(0, endMillis - query.getCreatedEpochMillis());
         long cpuMillis = run.map(tasks::getCpuMillis).orElseGet(() -> query.sumTotals(StageTotals::cpuMillis))
                 + sumCpuMillis(tasks.listUnappliedAttempts(query));
