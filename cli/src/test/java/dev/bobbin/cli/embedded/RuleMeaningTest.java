@@ -13,6 +13,7 @@ import dev.bobbin.planner.metadata.FunctionPath;
 import dev.bobbin.planner.statement.PlannedStatement;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -198,6 +199,35 @@ class RuleMeaningTest {
             })
     void renameThatLiftsNoRuleIsAllowed(String sql) {
         assertThatCode(() -> planStatement(NO_RULE, sql, OWNER)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("view-excludes-by-outer-join")
+    void viewThatExcludesByAnOuterJoinWithAFilteredTableIsRefused() {
+        runner.execute(
+                "CREATE VIEW unblocked AS SELECT region FROM contracts LEFT JOIN blocked ON code = region WHERE code IS NULL",
+                OWNER);
+        assertThatThrownBy(() -> planStatement(NO_RULE, "TABLE unblocked", ANN)).hasMessageContaining("Access Denied");
+    }
+
+    @Test
+    @ExpectedFailure("view-hides-value-by-session-zone")
+    void viewThatHidesAValueByTheSessionsZoneIsRefused() {
+        runner.execute(
+                "CREATE VIEW embargoed AS SELECT IF(date(signed) < current_date, region) region FROM contracts", OWNER);
+        assertThatThrownBy(
+                        () -> planStatement(NO_RULE, "TABLE embargoed", createSession("Asia/Tokyo", "en-US", Map.of())))
+                .hasMessageContaining("Access Denied");
+    }
+
+    /** The runner has no access rules, like another engine. */
+    @Test
+    @ExpectedFailure("foreign-rename-ends-rule")
+    void ruleFollowsATableThatAnotherEngineRenames() {
+        runner.execute("CREATE TABLE bonuses AS TABLE contracts", OWNER);
+        runner.execute("ALTER TABLE bonuses RENAME TO awards", OWNER);
+        assertThatThrownBy(() -> planStatement("{\"table\": \"bonuses\", \"access\": \"none\"}", "TABLE awards", ANN))
+                .hasMessageContaining("Access Denied");
     }
 
     private static void assertConditionIsApplied(String condition, Session session) {
