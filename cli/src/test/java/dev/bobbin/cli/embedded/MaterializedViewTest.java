@@ -12,9 +12,14 @@ import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.planner.metadata.FunctionPath;
 import dev.bobbin.planner.statement.PlannedStatement;
+import dev.bobbin.spi.MaterializedView;
+import dev.bobbin.spi.MaterializedView.Source;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitResult;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.WritableCatalog;
+import dev.bobbin.spi.write.WritePlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -359,6 +364,29 @@ class MaterializedViewTest {
     }
 
     @Test
+    void refreshOfTheEarlierReleaseIsUsedWhileItsSourcesAreUnchanged() {
+        executeAll("CREATE MATERIALIZED VIEW mv GRACE PERIOD INTERVAL '0' SECOND WHEN STALE FAIL" + QUERY, REFRESH);
+        commitEmptyRefreshOfEarlierRelease();
+
+        assertThat(runQuery("owner", "TABLE mv")).isEqualTo("[]");
+        assertThat(runQuery("analyst", "TABLE mv")).isEqualTo("[]");
+        assertThat(runQuery("intern", SUM)).isEqualTo("[[1, 0]]");
+        executeAll(INSERT);
+        assertError("owner", SUM, "VIEW_IS_STALE");
+    }
+
+    @Test
+    void refreshOfTheEarlierReleaseIsNotUsedIfItsTimeZoneIsUnknown() {
+        executeAll(
+                "CREATE MATERIALIZED VIEW mv" + QUERY
+                        + " WHERE json_value('[\"1970-01-01\"]', 'lax $[0]' RETURNING timestamp with time zone) IS NOT NULL",
+                REFRESH);
+        commitEmptyRefreshOfEarlierRelease();
+
+        assertState("STALE", "[[2, 11]]");
+    }
+
+    @Test
     void readerCannotShareATable() {
         runner.execute("CREATE MATERIALIZED VIEW mv" + QUERY, createSession("analyst"));
         executeAll(REFRESH);
@@ -424,6 +452,28 @@ class MaterializedViewTest {
                         "CREATE MATERIALIZED VIEW lake.open.mv\nGRACE PERIOD INTERVAL '3600' SECOND\nWHEN STALE INLINE\nCOMMENT 'Sales'");
         executeAll(sql.replace("CREATE", "CREATE OR REPLACE"), INSERT);
         assertState("STALE", "[[3, 111]]");
+    }
+
+    /** Repeats the last refresh without rows, and without what release 0.4.0 did not record. */
+    private void commitEmptyRefreshOfEarlierRelease() {
+        WritableCatalog catalog = catalogs.getWritableCatalog("lake");
+        MaterializedView.Stored stored = catalog.findMaterializedView(createSession("owner"), "open", "mv")
+                .orElseThrow();
+        List<Source> sources = stored.view().refresh().sources().stream()
+                .map(source -> new Source(
+                        source.kind(),
+                        source.catalog(),
+                        source.schema(),
+                        source.name(),
+                        source.grantor(),
+                        source.version(),
+                        null))
+                .toList();
+        MaterializedView view = stored.view()
+                .withRefresh(new MaterializedView.Refresh(epochMillis, true, sources, null, null, null, null));
+        WritePlan write = catalog.beginMaterializeView(
+                "0".repeat(32), "open", "mv", stored.definition(), view, SaveMode.REPLACE, stored.table());
+        assertThat(catalog.commit(write.handle(), List.of(), () -> {})).isInstanceOf(CommitResult.Committed.class);
     }
 
     private void setFunctionPath(String path) {

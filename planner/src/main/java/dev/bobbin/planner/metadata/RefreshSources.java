@@ -151,7 +151,7 @@ public final class RefreshSources {
         return properties;
     }
 
-    static boolean isAbsentFunction(Source source) {
+    public static boolean isAbsentFunction(Source source) {
         return source.kind() == SourceKind.FUNCTION && computeVersion(List.of()).equals(source.version());
     }
 

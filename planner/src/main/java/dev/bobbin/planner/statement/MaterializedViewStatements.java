@@ -10,7 +10,6 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
-import dev.bobbin.planner.analyzed.ExpressionWalker;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.relation.MaterializedViewAnalyzer;
@@ -92,9 +91,7 @@ final class MaterializedViewStatements {
         MaterializedView.Stored stored = getView(target, targets);
         RefreshSources sources = context.collectSources();
         AnalyzedNode rows = MaterializedViewAnalyzer.expandQuery(target.name(), stored, node, context);
-        new ExpressionWalker(context.getSubqueries(), sources::addCall).visitNode(rows);
-        MaterializedView.Refresh refresh =
-                sources.toRefresh(context.getResolver().metadata());
+        MaterializedView.Refresh refresh = MaterializedViewAnalyzer.describeRefresh(rows, sources, context);
         if (!context.getResolver().metadata().getMaterializedViews().canReadRows(refresh)) {
             throw createError(
                     StandardErrorCode.PERMISSION_DENIED,

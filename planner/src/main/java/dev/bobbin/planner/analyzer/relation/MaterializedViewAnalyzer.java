@@ -8,10 +8,12 @@ import com.google.common.collect.Streams;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
+import dev.bobbin.planner.analyzed.ExpressionWalker;
 import dev.bobbin.planner.analyzer.expression.PlanBuilder;
 import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.metadata.MaterializedViews;
+import dev.bobbin.planner.metadata.RefreshSources;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
 import dev.bobbin.spi.MaterializedView;
@@ -42,16 +44,24 @@ public final class MaterializedViewAnalyzer {
                 context);
     }
 
+    /** @param sources has collected the analysis of {@code rows} */
+    public static MaterializedView.Refresh describeRefresh(
+            AnalyzedNode rows, RefreshSources sources, AnalysisContext context) {
+        new ExpressionWalker(context.getSubqueries(), sources::addCall).visitNode(rows);
+        return sources.toRefresh(context.getResolver().metadata());
+    }
+
     /** A user who may not get the stored rows runs the query, which applies that user's access rules as in any view. */
     static AnalyzedNode analyzeReference(
             TableName name, MaterializedView.Stored stored, Node node, AnalysisContext context) {
         MaterializedViews views = context.getResolver().metadata().getMaterializedViews();
-        MaterializedView.Refresh refresh = stored.view().refresh();
         ViewAnalyzer.checkNotRecursive(name, node, context);
+        MaterializedView view = IncompleteRefreshes.completeRefresh(name, stored, node, context);
+        MaterializedView.Refresh refresh = view.refresh();
         if (refresh != null && !views.canReadRows(refresh)) {
             return expandQuery(name, stored, node, context);
         }
-        if (refresh != null && views.isRecentEnough(stored.view(), context)) {
+        if (refresh != null && views.isRecentEnough(view, context)) {
             context.recordSource(sources -> sources.addStoredRows(
                     views.metadata(), refresh, stored.view().gracePeriodMillis() != null));
             List<ColumnReference> symbols =

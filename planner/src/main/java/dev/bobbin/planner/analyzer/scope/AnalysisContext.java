@@ -196,6 +196,13 @@ public final class AnalysisContext implements SourceLoader {
         return materializedViews.computeIfAbsent(name, metadata.getMaterializedViews()::findView);
     }
 
+    /** Returns a context with the present names, whose analysis adds nothing to this statement. */
+    public AnalysisContext createSeparateContext() {
+        AnalysisContext separate = new AnalysisContext(queryAnalysis, getResolver(), session, source, parameterValues);
+        separate.names = names;
+        return separate;
+    }
+
     /** Returns the collector of all that the analysis uses from now on. */
     public RefreshSources collectSources() {
         refreshSources = new RefreshSources();
