@@ -3,9 +3,6 @@ package dev.bobbin.spi.statistics;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.primitives.Ints;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.Types;
@@ -18,7 +15,6 @@ import dev.bobbin.core.vector.VectorBuilder;
 import dev.bobbin.spi.io.LoadLocks;
 import dev.bobbin.spi.io.ParallelLoader;
 import dev.bobbin.spi.scan.ColumnSource;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +35,6 @@ public final class TableSampler {
     private static final int KEY_SAMPLE_ROW_COUNT = 1 << 19;
     private static final int MIN_KEY_SAMPLE_ROW_COUNT = 1 << 16;
     private static final int MAX_KEY_BYTES = 64;
-    private static final int BYTES_PER_SAMPLE = 1024;
 
     /** A longer string is sampled as its prefix, and a larger nested value as NULL. */
     private static final int MAX_VALUE_BYTES = 2048;
@@ -48,18 +43,6 @@ public final class TableSampler {
     public record Part(long rowCount, Function<Column, ColumnSource> opener) {}
 
     private record PartSample(FlatVector values, List<Integer> blockSizes, long omittedBytes) {}
-
-    /** It does not refer to the sampler, whose parts refer to a table's footers. */
-    private record SampleKey(Object samplerId, Column column) {}
-
-    /** The samples of all tables. Caffeine would prefer the often used samples of a superseded version to those of the present one. */
-    private static final Cache<SampleKey, ColumnSample> SAMPLES = CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
-            .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
-            .weigher((SampleKey _, ColumnSample sample) ->
-                    Ints.saturatedCast(BYTES_PER_SAMPLE + sample.values().getLogicalSizeBytes()))
-            .expireAfterAccess(Duration.ofHours(1))
-            .build();
 
     private final List<Part> parts;
     private final long partsRowCount;
@@ -101,14 +84,14 @@ public final class TableSampler {
     }
 
     public ColumnSample getSample(Column column) {
-        SampleKey key = new SampleKey(id, column);
-        ColumnSample sample = SAMPLES.getIfPresent(key);
+        SampleCache.Key key = new SampleCache.Key(id, column);
+        ColumnSample sample = SampleCache.findSample(key);
         return sample != null
                 ? sample
                 : loadLocks.callLocked(column, () -> {
                     ColumnSample loaded =
-                            Objects.requireNonNullElseGet(SAMPLES.getIfPresent(key), () -> loader.apply(column));
-                    SAMPLES.put(key, loaded);
+                            Objects.requireNonNullElseGet(SampleCache.findSample(key), () -> loader.apply(column));
+                    SampleCache.addSample(key, loaded);
                     return loaded;
                 });
     }

@@ -22,7 +22,10 @@ record RetryPlacement(LeaderContext context, WorkerPool workers, RetryRateLimite
         if (task.acceptsAnyWorker()) {
             return _ -> true;
         }
-        Predicate<RemoteWorker> acceptable = worker -> !task.hasAttemptOn(worker);
+        // A duplicate that fails again would use up the retries that the loss of the running attempt needs.
+        boolean isDuplicate = task.isDuplicated();
+        Predicate<RemoteWorker> acceptable =
+                worker -> !task.hasAttemptOn(worker) && !(isDuplicate && task.hasFailedOn(worker));
         for (Predicate<RemoteWorker> preferred : List.<Predicate<RemoteWorker>>of(
                 selectByUptime(task),
                 worker -> !task.avoidsWorker(worker),

@@ -4,7 +4,6 @@ import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
-import dev.bobbin.coordinator.state.AttemptSummary;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,8 +34,6 @@ final class Speculator {
     private static final double MAX_RESTART_FRACTION = 0.25;
 
     private static final int MAX_RESTART_COUNT = 2;
-
-    private static final int MAX_FAILED_DUPLICATE_COUNT = 2;
 
     /** While a thread is idle, a speculative attempt displaces nothing, so {@code speculationMinMillis} is divided by this. */
     private static final int IDLE_MIN_TIME_DIVISOR = 5;
@@ -75,7 +72,6 @@ final class Speculator {
             TaskRun task = attempt.getTask();
             // The limit counts tasks, so it does not apply to one whose speculative attempt straggles too.
             if (!task.canSpeculate()
-                    || (!isStalled(attempt) && !hasSpareAttempts(task))
                     || !stragglers.containsAll(task.getAttempts())
                     || (task.getAttempts().size() == 1 && speculativeCount++ >= speculationLimit)) {
                 continue;
@@ -92,14 +88,6 @@ final class Speculator {
         if (!sharedStall && speculativeCount < speculationLimit) {
             duplicateLastTasks(stage, speculationLimit - speculativeCount, minAgeMillis);
         }
-    }
-
-    /** A duplicate only saves time, so its failure must leave retries for the loss of the attempt that makes progress. */
-    private static boolean hasSpareAttempts(TaskRun task) {
-        return task.getState().getFailedAttempts().stream()
-                        .filter(AttemptSummary::speculative)
-                        .count()
-                < MAX_FAILED_DUPLICATE_COUNT;
     }
 
     private void duplicateLastTasks(StageRun stage, long maxCount, long minAgeMillis) {
