@@ -86,19 +86,20 @@ public final class ChangeGarbage {
     }
 
     /** Follows the decision of a commit attempt. */
-    void protectDroppedTable(String key, CatalogChange change) {
+    void protectRegisteredFiles(String key, CatalogChange change, Update update) {
         if (change instanceof UndropTable undrop) {
             collector.protectDroppedTable(key, undrop.table());
+        }
+        if (update instanceof Update.RegisterTable registration
+                && !(change instanceof UndropTable undrop && undrop.table().isDroppedVersion())) {
+            collector.protectRegisteredFiles(key, registration);
         }
     }
 
     /** With a ledger, a move is conditional on its base. A REST catalog passes the last version to its {@code DropListener}. */
     void prepareSwap(String key, CatalogChange change, Update update) {
         Map<String, Pointer> dropsByKey = new LinkedHashMap<>();
-        if (update instanceof Update.RegisterTable registration
-                && !(change instanceof UndropTable undrop && undrop.table().isDroppedVersion())) {
-            recorder.protectFiles(key, registration.metadataLocation());
-        } else if (update instanceof Update.Move move && move.newName() == null) {
+        if (update instanceof Update.Move move && move.newName() == null) {
             if (!move.keepsFiles()) {
                 dropsByKey.put(key, move.base());
             } else if (change instanceof MoveRelation && metastore.get().hasLedger()) {

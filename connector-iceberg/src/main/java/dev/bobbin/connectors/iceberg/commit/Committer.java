@@ -263,7 +263,7 @@ public record Committer(
     private CommitDecision decideProtectedUpdate(CommitAttempt attempt) {
         garbage.protectImportedFiles(key, change);
         CommitDecision decision = change.decideUpdate(attempt);
-        garbage.protectDroppedTable(key, change);
+        garbage.protectRegisteredFiles(key, change, decision.update());
         return decision;
     }
 

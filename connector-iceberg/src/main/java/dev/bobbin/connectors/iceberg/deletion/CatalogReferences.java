@@ -50,8 +50,8 @@ final class CatalogReferences {
                         requireNonNull(relation.summary().metadataLocation()))));
     }
 
-    void addRecords(GarbageStore.Listing listing) {
-        damagedRecords.addAll(listing.damagedLocations());
+    void addRecords(GarbageStore store, GarbageStore.Listing listing) {
+        damagedRecords.addAll(store.selectRetainedDamage(listing));
         listing.entries().stream()
                 .filter(entry -> entry.header().cause() == GarbageRecord.Cause.DROP_TABLE)
                 .forEach(drops::add);

@@ -10,7 +10,10 @@ import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalStorage;
+import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,7 @@ record FileDeleter(
         Set<String> batchLocations,
         Map<String, String> newTombstones) {
     private static final Logger LOG = LoggerFactory.getLogger(FileDeleter.class);
+    private static final String PROBE_NAME = ".bobbin-deletion-probe";
 
     /**
      * Returns warnings about the files that are in use. The caller then removes the record.
@@ -145,6 +149,9 @@ record FileDeleter(
         if (!unused.isEmpty()) {
             references.checkNoneIsBeingImported(unused);
             directoryTables.checkNoneUses(unused, record.layout().location(), new Confirmations(pass.store(), entry));
+            if (record.cause() == Cause.DROP_TABLE && !entry.isMarked()) {
+                checkMayDelete(Collections.min(unused));
+            }
             pass.beginDeletion(entry);
             levels.forEach(level -> storage.deleteFiles(List.copyOf(Sets.intersection(level, unused))));
             storage.deleteFiles(unused.stream()
@@ -181,6 +188,17 @@ record FileDeleter(
             }
             pass.store().markPurgeRequest(entry);
         }
+    }
+
+    /** A storage that refuses every deletion must not end a retention. An object store checks the right also for a missing file. */
+    private void checkMayDelete(String file) {
+        String directory = IcebergLocations.getParent(file);
+        if (LocalStorage.findPath(directory)
+                .filter(path -> Files.exists(path) && !Files.isWritable(path))
+                .isPresent()) {
+            throw new DeferredDeletionException(directory + " is not writable");
+        }
+        pass.store().getStorage().deleteFiles(List.of(directory + "/" + PROBE_NAME));
     }
 
     private static String describeProtection(String listDirectory) {

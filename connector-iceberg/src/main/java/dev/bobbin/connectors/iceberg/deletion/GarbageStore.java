@@ -73,7 +73,7 @@ public final class GarbageStore {
 
     /**
      * @param entries the valid records without a tombstone, the oldest first
-     * @param damagedLocations the invalid records whose retention may not have ended
+     * @param damagedLocations the invalid records
      * @param files the modification times of all files
      */
     record Listing(List<Entry> entries, List<String> damagedLocations, Map<String, Instant> files) {
@@ -291,9 +291,7 @@ public final class GarbageStore {
                         header,
                         getDueEpochMillis(header, storedEpochMillis),
                         files.containsKey(location + MARKER_SUFFIX)));
-            } else if (clock.readEpochMillis() - storedEpochMillis
-                            < getRetention().toMillis()
-                    && isDamaged(location)) {
+            } else if (isDamaged(location)) {
                 damagedLocations.add(location);
             }
         }
@@ -334,6 +332,15 @@ public final class GarbageStore {
                         .isPresent()
                 && findRecord(location).isEmpty()
                 && hasFile(location);
+    }
+
+    /** Returns the invalid records whose retention may not have ended. */
+    List<String> selectRetainedDamage(Listing listing) {
+        Instant cutoff = Instant.ofEpochMilli(clock.readEpochMillis()).minus(getRetention());
+        return listing.damagedLocations().stream()
+                .filter(location ->
+                        requireNonNull(listing.files().get(location)).isAfter(cutoff))
+                .toList();
     }
 
     private Optional<GarbageRecord> findHeader(String location) {

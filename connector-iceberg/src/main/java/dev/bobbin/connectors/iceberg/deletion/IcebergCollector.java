@@ -5,13 +5,18 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
+import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.GarbageCollector;
@@ -37,6 +42,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,9 +78,12 @@ public final class IcebergCollector implements GarbageCollector {
     /**
      * The records that a purge deletes. They are fixed when it begins, so that a late repetition affects no later garbage.
      *
-     * @param isComplete false if the table also has garbage under a name that the user may not write
+     * @param omissionReason why the table may have further garbage; null if it has none
      */
-    public record Purge(QualifiedName name, List<String> recordLocations, boolean isComplete) {}
+    public record Purge(
+            QualifiedName name,
+            List<String> recordLocations,
+            @Nullable String omissionReason) {}
 
     private final CatalogCalls calls;
     private final Supplier<Metastore> metastore;
@@ -161,7 +170,8 @@ public final class IcebergCollector implements GarbageCollector {
      * @param isWritable tests the other names of a table that has left {@code name} by a rename
      */
     public Purge planPurge(QualifiedName name, Predicate<QualifiedName> isWritable) {
-        List<Entry> entries = records.completeRecords(name).entries().stream()
+        GarbageStore.Listing listing = records.completeRecords(name);
+        List<Entry> entries = listing.entries().stream()
                 .filter(entry -> entry.header().cause().isGarbage())
                 .toList();
         Set<String> uuids = new HashSet<>();
@@ -176,7 +186,16 @@ public final class IcebergCollector implements GarbageCollector {
             }
         }
         List<String> locations = new ArrayList<>();
-        boolean isComplete = true;
+        // Only a drop's intent shows that an invalid record is another table's.
+        String omissionReason = listing.damagedLocations().stream()
+                .filter(location -> listing.entries().stream()
+                        .map(Entry::header)
+                        .noneMatch(header -> header.key().equals(GarbageStore.getKey(location))
+                                && header.cause() == Cause.DROP_INTENT
+                                && !header.name().equals(name)))
+                .findFirst()
+                .map(IcebergCollector::describeInvalidRecord)
+                .orElse(null);
         for (Entry entry : entries) {
             GarbageRecord header = entry.header();
             String uuid = header.metadataLocation() == null ? header.layout().uuid() : null;
@@ -184,11 +203,15 @@ public final class IcebergCollector implements GarbageCollector {
                     || lastUuids.contains(uuid)
                     || (uuids.contains(uuid) && isWritable.test(header.name()))) {
                 locations.add(entry.location());
-            } else {
-                isComplete &= !uuids.contains(uuid);
+            } else if (uuids.contains(uuid)) {
+                omissionReason = "it was recorded under a name that the user may not write";
             }
         }
-        return new Purge(name, locations, isComplete);
+        return new Purge(name, locations, omissionReason);
+    }
+
+    private static String describeInvalidRecord(String location) {
+        return "the record %s is invalid; repair it, or delete it and its table's files".formatted(location);
     }
 
     /**
@@ -206,17 +229,14 @@ public final class IcebergCollector implements GarbageCollector {
                             .filter(entry -> locations.contains(entry.location()))
                             .toList(),
                     true);
-            if (report.failures().isEmpty() && purge.isComplete()) {
+            if (report.failures().isEmpty() && purge.omissionReason() == null) {
                 return report.warnings();
             }
             reason = report.failures().values().stream().findFirst().map(IcebergCollector::getReason);
         }
         throw new BobbinException(
                 ConnectorErrorCode.PURGE_INCOMPLETE,
-                "Garbage of %s stays, because %s"
-                        .formatted(
-                                purge.name(),
-                                reason.orElse("it was recorded under a name that the user may not write")));
+                "Garbage of %s stays, because %s".formatted(purge.name(), reason.orElse(purge.omissionReason())));
     }
 
     /** Returns the table that was last dropped as {@code name}. */
@@ -249,6 +269,22 @@ public final class IcebergCollector implements GarbageCollector {
         catalogs.getFirst().recorder.recordImport(key, table, directory, files);
         ImportConflicts conflicts = new ImportConflicts(files);
         catalogs.forEach(catalog -> conflicts.excludeDeletions(catalog.store));
+    }
+
+    /** Precedes the commit of a registration. It throws if any catalog has begun to delete the table's files. */
+    public void protectRegisteredFiles(String key, Update.RegisterTable registration) {
+        recorder.protectFiles(key, registration.metadataLocation());
+        FileIO io = new StorageFileIo(storage);
+        ImportConflicts conflicts = new ImportConflicts(
+                List.copyOf(TableFiles.list(MetadataFiles.readMetadata(io, registration.metadataLocation()), io, true)
+                        .getNormalizedLocations()));
+        listCatalogsWithRecords().forEach(catalog -> conflicts.excludeDeletions(catalog.store));
+        // A deletion that has ended has removed the table's last metadata file.
+        if (!store.hasFile(registration.originalLocation())) {
+            throw new BobbinException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    registration.originalLocation() + " was deleted during the statement");
+        }
     }
 
     public void releaseImportedFiles(String key) {
@@ -365,10 +401,12 @@ public final class IcebergCollector implements GarbageCollector {
                     throw new DeferredDeletionException(
                             "a cluster without a claim has recorded them, which may use a copy of the catalog; call purge_garbage to delete them");
                 }
-                DeletionPlan plan = store.findRecord(entry.location())
-                        .map(
-                                new DeletionPlanner(storage, directory -> checkClaimed(entry, directory, databaseId))
-                                        ::planDeletion)
+                Optional<GarbageRecord> record = store.findRecord(entry.location());
+                if (record.isEmpty() && header.cause().isGarbage() && store.hasFile(entry.location())) {
+                    throw new DeferredDeletionException(describeInvalidRecord(entry.location()));
+                }
+                DeletionPlan plan = record.map(new DeletionPlanner(
+                                storage, directory -> checkClaimed(entry, directory, databaseId))::planDeletion)
                         .orElse(DeletionPlan.EMPTY);
                 checkClaimed(entry, plan, databaseId);
                 plans.put(entry, plan);
@@ -508,7 +546,7 @@ public final class IcebergCollector implements GarbageCollector {
     /** Adds what this catalog refers to, and returns its retained records. */
     private List<Entry> addReferences(CatalogReferences references, long maxEpochMillis) {
         GarbageStore.Listing listing = records.completeRecords();
-        references.addRecords(listing);
+        references.addRecords(store, listing);
         List<Entry> retained = selectRetained(listing, maxEpochMillis);
         retained.stream()
                 .filter(entry -> entry.header().cause() == Cause.IMPORT_FILES)

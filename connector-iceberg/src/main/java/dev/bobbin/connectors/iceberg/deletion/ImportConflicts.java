@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the garbage that includes files which a statement is about to add to a table. */
+/** Finds the garbage that includes files which a statement is about to add to a table, or to register. */
 final class ImportConflicts {
     private final RealLocations realLocations = new RealLocations();
     private final Set<String> files;
@@ -19,15 +19,20 @@ final class ImportConflicts {
         directories = this.files.stream().map(IcebergLocations::getParent).collect(Collectors.toSet());
     }
 
-    /** Follows the import's record. It cancels the passes that may have missed that record, and throws if a deletion has begun. */
+    /**
+     * Follows the statement's record or lists. It cancels the passes that may have missed those, and throws if a deletion has begun. The
+     * failure of a catalog's storage stops only the statements whose files are in its location.
+     */
     void excludeDeletions(GarbageStore store) {
         try {
             if (listCandidates(store).isEmpty()) {
                 return;
             }
         } catch (BobbinException e) {
+            String root = store.getWarehouse().getRoot();
             // A cluster that may not list the records deletes none of their files.
-            if (StorageErrors.isAccessDenied(e)) {
+            if (StorageErrors.isAccessDenied(e)
+                    || directories.stream().noneMatch(directory -> realLocations.overlaps(root, directory))) {
                 return;
             }
             throw e;

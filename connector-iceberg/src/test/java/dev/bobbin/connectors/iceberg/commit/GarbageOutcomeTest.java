@@ -21,6 +21,7 @@ import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.GarbageCollector;
 import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,6 +69,17 @@ class GarbageOutcomeTest extends CatalogFixture {
 
         assertRejected(() -> withOutage.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
         lake.collectGarbage();
+
+        lake.execute(lake.prepareUndrop("t"));
+        assertRows("t", 0, 4);
+    }
+
+    @Test
+    void aPurgeThatMayDeleteNothingLeavesTheTableRetained() {
+        lake.execute(lake.prepareDrop("t"));
+        Lakehouse denied = connectWithFailures("deleteFiles.*", "remove", new AccessDeniedException("file"));
+
+        assertRejected(() -> denied.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
 
         lake.execute(lake.prepareUndrop("t"));
         assertRows("t", 0, 4);

@@ -228,6 +228,32 @@ class IncompleteEvidenceTest extends CatalogFixture {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPurgeFailsIfItsRecordIsInvalid(boolean isCached) throws IOException {
+        first.commit(first.prepareDrop("t"), LEADER);
+        Path record = Path.of(first.listGarbage().getFirst().recordLocation());
+        Files.writeString(record, "{");
+
+        assertThatThrownBy(() -> (isCached ? first : second).purgeGarbage("t"))
+                .hasMessageContaining(record + " is invalid");
+    }
+
+    @Test
+    void anImportDoesNotWaitForTheStorageOfAnUnrelatedCatalog() throws IOException {
+        createImporter(false);
+        Path file = Files.copy(
+                sharedFile, Files.createDirectory(root.resolve("landing")).resolve("a.parquet"));
+        // Its link to itself makes every listing fail.
+        Path records = warehouse.resolve(".bobbin-garbage");
+        Files.createSymbolicLink(records, records);
+
+        peer.execute(
+                peer.prepareCall("add_files", "importer", Map.of("location", file.toString(), "format", "PARQUET")));
+
+        assertThat(peer.readRows("importer")).hasSize(2);
+    }
+
     private void assertPurgeWaits(String expectedReason) {
         assertThatThrownBy(() -> lake.purgeGarbage("t")).hasMessageContaining(expectedReason);
         assertThat(sharedFile).exists();

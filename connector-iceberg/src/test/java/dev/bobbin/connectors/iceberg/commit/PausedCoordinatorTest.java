@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.commit;
 import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static dev.bobbin.connectors.iceberg.Lakehouse.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Ticker;
 import dev.bobbin.connectors.iceberg.Lakehouse;
@@ -18,8 +19,10 @@ import dev.bobbin.spi.write.SaveMode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -167,6 +170,34 @@ class PausedCoordinatorTest extends CatalogFixture {
         });
     }
 
+    @Test
+    void aCollectionDeletesNoFileOfARegistrationInAnotherCatalog() {
+        assumeTrue(server == null, "The collector is the same for all types");
+        Map<String, String> peerProperties = new HashMap<>(properties);
+        peerProperties.putAll(Map.of("type", "iceberg-jdbc", "uri", "jdbc:sqlite:" + root.resolve("peer.db")));
+        Lakehouse peer = new Lakehouse(
+                Lakehouse.loadCatalogs(Lakehouse.OWNER, Map.of("lake", properties, "peer", peerProperties))
+                        .getWritableCatalog("peer"));
+        peer.createSchema("s");
+        Lakehouse leader = pause.connect(Duration.ZERO);
+        repeatForEachCall(() -> {
+            lake.execute(lake.prepareDrop(table));
+            Write registration = peer.prepareCall("register_table", table, Map.of("table_location", location));
+            AtomicBoolean isRegistered = new AtomicBoolean();
+            return new Trial(
+                    leader::collectGarbage,
+                    () -> isRegistered.set(peer.commit(registration, LEADER) instanceof CommitResult.Committed),
+                    () -> {
+                        if (isRegistered.get()) {
+                            assertThat(peer.readRows(table)).isEqualTo(createRows(0, 1));
+                        }
+                        // Otherwise each trial would have more calls than the previous one.
+                        leader.collectGarbage();
+                        new LocalStorage().cleanDirectory(warehouse + "/.bobbin-garbage", Set.of());
+                    });
+        });
+    }
+
     private Write prepareImportOfDroppedTable() {
         lake.execute(lake.prepareCreate("importer", Lakehouse.defineTable(COLUMNS), SaveMode.FAIL, List.of()));
         String file = new LocalStorage()
@@ -212,6 +243,7 @@ class PausedCoordinatorTest extends CatalogFixture {
     /** Runs one trial on a new table for each storage call of its paused step. */
     private void repeatForEachCall(Supplier<Trial> prepareTrial) {
         for (int callIndex = 0; ; callIndex++) {
+            assertThat(callIndex).as("storage calls of the step").isLessThan(500);
             table = "t" + callIndex;
             createTable();
             Trial trial = prepareTrial.get();
