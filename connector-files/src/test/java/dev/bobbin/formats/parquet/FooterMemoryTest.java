@@ -18,9 +18,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FooterMemoryTest {
     private static final Duration READ_TIME = Duration.ofMillis(100);
@@ -50,11 +56,13 @@ class FooterMemoryTest {
     @Test
     void largeFootersAreReadInTurn() {
         AtomicInteger readerCount = new AtomicInteger();
-        List<FileEntry> files = Collections.nCopies(4, new FileEntry("a.parquet", 0, ""));
+        List<FileEntry> files = IntStream.range(0, 4)
+                .mapToObj(index -> new FileEntry("s3://bucket-%d/a.parquet".formatted(index / 2), 0, ""))
+                .toList();
         assertThat(ParallelLoader.loadAll(
                         files,
-                        file -> FooterMemory.callReserved(
-                                file, Runtime.getRuntime().maxMemory() / 100, () -> {
+                        file -> FooterMemory.loadFooter(
+                                file, Runtime.getRuntime().maxMemory() / 100, () -> 0, _ -> {
                                     int count = readerCount.incrementAndGet();
                                     Uninterruptibles.sleepUninterruptibly(READ_TIME);
                                     readerCount.decrementAndGet();
@@ -74,5 +82,32 @@ class FooterMemoryTest {
         }
         assertThatThrownBy(() -> FooterCache.readFooter(storage, storage.describeFile(file.toString())))
                 .hasMessageContaining("this node's heap allows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/data/b.parquet", "s3://available/b.parquet"})
+    @Timeout(60)
+    void aBlockedReadDelaysNoFooterOfAnotherStore(String location) throws Exception {
+        long sizeBytes = Runtime.getRuntime().maxMemory() / 50;
+        CountDownLatch isReading = new CountDownLatch(1);
+        CompletableFuture<String> response = new CompletableFuture<>();
+        Thread blockedReader = Thread.ofVirtual()
+                .start(() -> FooterMemory.loadFooter(
+                        new FileEntry("s3://unavailable/a.parquet", 0, ""),
+                        sizeBytes,
+                        () -> {
+                            isReading.countDown();
+                            return response.join();
+                        },
+                        String::length));
+        try {
+            isReading.await();
+            assertThat(FooterMemory.loadFooter(
+                            new FileEntry(location, 0, ""), sizeBytes, () -> "footer", String::length))
+                    .isEqualTo(6);
+        } finally {
+            response.complete("");
+            blockedReader.join();
+        }
     }
 }

@@ -36,6 +36,7 @@ public final class OrcFooters {
         return new String(magic, US_ASCII).equals(MAGIC);
     }
 
+    /** @param file buffers the bytes from the position of any read to its end */
     public static ParquetFooter readFooter(InputFile file) {
         try {
             return readTail(file);
@@ -55,10 +56,16 @@ public final class OrcFooters {
         checkFormat(
                 Math.max(postscript.getFooterLength(), postscript.getMetadataLength()) <= MAX_SECTION_BYTES,
                 "the footer's length exceeds " + MAX_SECTION_BYTES);
-        return FooterMemory.callReserved(
+        long sectionBytes = postscript.getFooterLength() + postscript.getMetadataLength();
+        checkFormat(sectionBytes >= 0 && sectionBytes <= postscriptOffset, "the footer's length exceeds the file's");
+        return FooterMemory.loadFooter(
                 file.getEntry(),
-                postscript.getFooterLength() + postscript.getMetadataLength(),
-                () -> readSections(file, postscript, postscriptOffset));
+                sectionBytes,
+                () -> {
+                    file.read(postscriptOffset - sectionBytes, new byte[1], 0, 1);
+                    return file;
+                },
+                buffered -> readSections(buffered, postscript, postscriptOffset));
     }
 
     private static ParquetFooter readSections(InputFile file, OrcProto.PostScript postscript, long postscriptOffset) {

@@ -99,12 +99,13 @@ public record ParquetFooter(ParquetField.Struct schema, List<RowGroup> rowGroups
         try {
             byte[] tail = readTail(file, (int) Math.min(file.getEntry().sizeBytes(), TAIL_READ_BYTES));
             int length = getFooterLength(tail, file.getEntry().sizeBytes());
-            return FooterMemory.callReserved(file.getEntry(), length, () -> {
-                byte[] bytes = length > tail.length - TRAILER_BYTES ? readTail(file, length + TRAILER_BYTES) : tail;
-                return parseFooter(
-                        file,
-                        new ByteRange(bytes, bytes.length - TRAILER_BYTES - length, bytes.length - TRAILER_BYTES));
-            });
+            return FooterMemory.loadFooter(
+                    file.getEntry(),
+                    length,
+                    () -> length > tail.length - TRAILER_BYTES ? readTail(file, length + TRAILER_BYTES) : tail,
+                    bytes -> parseFooter(
+                            file,
+                            new ByteRange(bytes, bytes.length - TRAILER_BYTES - length, bytes.length - TRAILER_BYTES)));
         } catch (RuntimeException e) {
             throw ParquetErrors.describeFailure(file.getEntry(), "footer", e);
         }
