@@ -33,6 +33,7 @@ class RuleMeaningTest {
     private static final String NO_RULE = "{\"table\": \"unused\", \"access\": \"none\"}";
     private static final Session OWNER = Session.of("owner", "lake", "hr", 0);
     private static final Session ANN = createSession("Europe/Berlin", "en-US", Map.of());
+    private static final Session FOREIGN_SESSION = createSession("Asia/Tokyo", "de-DE", Map.of());
     private static final AtomicInteger VIEW_COUNT = new AtomicInteger();
 
     @TempDir
@@ -58,6 +59,7 @@ class RuleMeaningTest {
                         "CREATE TABLE staging.draft AS TABLE contracts",
                         "CREATE TABLE members (name, region, grade) AS VALUES ('ann', 'US', 1)",
                         "CREATE TABLE areas (name, area) AS VALUES ('ann', 'EU')",
+                        "CREATE TABLE canceled (code, note) AS VALUES ('US', 'EU')",
                         "CREATE TABLE blocked (code) AS VALUES 'EU'",
                         "CREATE VIEW file_counts AS SELECT record_count FROM \"contracts$files\"",
                         "CREATE VIEW all_members AS SELECT * FROM members",
@@ -81,6 +83,10 @@ class RuleMeaningTest {
                 "signed > TIMESTAMP '2020-01-01 00:00:00'",
                 "date(signed) < current_date",
                 "hour(now()) > 8",
+                "CAST(signed AS timestamp) <= localtimestamp",
+                "hour(localtime) > 8",
+                "hour(current_time) > 8",
+                "hour((SELECT max(from_unixtime(0)) FROM areas)) > 8",
                 "hour(coalesce(now(), signed)) > 8",
                 "signed < now() - INTERVAL '1' MONTH",
                 "hour(signed AT LOCAL) > 8",
@@ -103,6 +109,8 @@ class RuleMeaningTest {
             strings = {
                 "signed > TIMESTAMP '2020-01-01 00:00:00 UTC'",
                 "signed BETWEEN now() - INTERVAL '30' DAY AND current_timestamp",
+                "from_unixtime(length(region)) < now()",
+                "region NOT IN (SELECT code FROM canceled)",
                 "now() - signed < INTERVAL '1' DAY",
                 "date(now() AT TIME ZONE 'UTC') > date(signed)",
                 "region IN (SELECT area FROM areas WHERE name = current_user)",
@@ -114,9 +122,42 @@ class RuleMeaningTest {
         assertConditionIsApplied(condition, createSession("Asia/Tokyo", "de-DE", Map.of()));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT format_datetime(signed, 'EEE') x, current_date y, signed AT LOCAL z FROM contracts",
+                "SELECT from_unixtime(0) x, region FROM contracts ORDER BY region LIMIT 10",
+                "SELECT DISTINCT date(signed AT LOCAL) x FROM contracts UNION ALL SELECT current_date",
+                "SELECT max(from_unixtime(length(region))) x FROM contracts",
+                "SELECT IF(date(signed) < current_date, 'past', 'future') x FROM contracts",
+                "SELECT region, code FROM contracts LEFT JOIN blocked ON code = region"
+            })
+    void viewFormatsItsColumnsForTheSession(String query) {
+        assertThatCode(() -> planStatement(NO_RULE, createViewOf(query), FOREIGN_SESSION))
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT IF(date(signed) < current_date, region) x FROM contracts",
+                "SELECT CASE format_datetime(signed, 'EEE') WHEN 'Sat' THEN NULL ELSE region END x FROM contracts",
+                "SELECT region FROM (SELECT region, format_datetime(signed, 'EEE') d FROM contracts) WHERE d <> 'Sat'",
+                "SELECT (SELECT max(region) FROM contracts WHERE format_datetime(signed, 'EEE') <> 'Sat') x",
+                "SELECT IF(region NOT IN (SELECT code FROM blocked), signed) x FROM contracts",
+                "SELECT (SELECT max(area) FROM areas WHERE region = c.region) x FROM contracts c"
+            })
+    void conditionInTheSelectListOfAViewIsChecked(String query) {
+        assertThatThrownBy(() -> planStatement(NO_RULE, createViewOf(query), FOREIGN_SESSION))
+                .hasMessageContaining("cannot be applied");
+    }
+
     @Test
-    void viewFormatsItsColumnsForTheSession() {
-        assertThatCode(() -> planStatement(NO_RULE, "TABLE weekdays", createSession("Asia/Tokyo", "de-DE", Map.of())))
+    void filterOfAViewFollowsTheDefinitionsOfItsColumns() {
+        String rule = "{\"table\": \"weekdays\", \"access\": \"read\", \"filter\": \"%s\"}";
+        assertThatThrownBy(() -> planStatement(rule.formatted("weekday <> 'Sat'"), "TABLE weekdays", FOREIGN_SESSION))
+                .hasMessageContaining("locale");
+        assertThatCode(() -> planStatement(rule.formatted("current_user = 'ann'"), "TABLE weekdays", FOREIGN_SESSION))
                 .doesNotThrowAnyException();
     }
 
@@ -139,6 +180,9 @@ class RuleMeaningTest {
                 "region IN (SELECT region FROM areas)",
                 "EXISTS (SELECT 1 FROM areas WHERE region = invoices.region)",
                 "region NOT IN (SELECT code FROM blocked)",
+                "region NOT IN (SELECT note FROM canceled)",
+                "(region IN (SELECT code FROM blocked)) = false",
+                "region IN (SELECT a.area FROM areas a LEFT JOIN blocked b ON b.code = a.area WHERE b.code IS NULL)",
                 "NOT EXISTS (SELECT 1 FROM blocked b WHERE b.code = invoices.region)",
                 "region IN (SELECT area FROM areas EXCEPT SELECT code FROM blocked)"
             })
@@ -202,22 +246,10 @@ class RuleMeaningTest {
     }
 
     @Test
-    @ExpectedFailure("view-excludes-by-outer-join")
-    void viewThatExcludesByAnOuterJoinWithAFilteredTableIsRefused() {
-        runner.execute(
-                "CREATE VIEW unblocked AS SELECT region FROM contracts LEFT JOIN blocked ON code = region WHERE code IS NULL",
-                OWNER);
-        assertThatThrownBy(() -> planStatement(NO_RULE, "TABLE unblocked", ANN)).hasMessageContaining("Access Denied");
-    }
-
-    @Test
-    @ExpectedFailure("view-hides-value-by-session-zone")
-    void viewThatHidesAValueByTheSessionsZoneIsRefused() {
-        runner.execute(
-                "CREATE VIEW embargoed AS SELECT IF(date(signed) < current_date, region) region FROM contracts", OWNER);
-        assertThatThrownBy(
-                        () -> planStatement(NO_RULE, "TABLE embargoed", createSession("Asia/Tokyo", "en-US", Map.of())))
-                .hasMessageContaining("Access Denied");
+    @ExpectedFailure("view-excludes-by-count")
+    void viewThatExcludesByACountOfAFilteredTableIsRefused() {
+        String query = createView("(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) = 0");
+        assertThatThrownBy(() -> planStatement(NO_RULE, query, ANN)).hasMessageContaining("Access Denied");
     }
 
     /** The runner has no access rules, like another engine. */
@@ -253,6 +285,8 @@ class RuleMeaningTest {
               {"schema": "policy|staging", "access": "none"},
               {"table": "members", "access": "read", "columns": [{"name": "region", "allow": false}]},
               {"table": "blocked", "access": "read", "filter": "false"},
+              {"table": "canceled", "access": "read", "columns": [
+                {"name": "note", "mask": "''"}, {"name": "ssn", "mask": "NULL", "optional": true}]},
               {"access": "read"}
             ]}""".formatted(firstRule);
     }
@@ -263,9 +297,12 @@ class RuleMeaningTest {
 
     /** Returns the query of a new view, which has the rows of the denied table that meet {@code condition}. */
     private static String createView(String condition) {
+        return createViewOf("SELECT region FROM contracts invoices WHERE " + condition);
+    }
+
+    private static String createViewOf(String query) {
         String name = "view_" + VIEW_COUNT.incrementAndGet();
-        runner.execute(
-                "CREATE VIEW %s AS SELECT region FROM contracts invoices WHERE %s".formatted(name, condition), OWNER);
+        runner.execute("CREATE VIEW %s AS %s".formatted(name, query), OWNER);
         return "TABLE " + name;
     }
 

@@ -12,15 +12,20 @@ public final class ExpressionWalker {
     private final Subqueries subqueries;
     private final Consumer<Expression.Call> consumer;
     private final Consumer<AnalyzedNode> nodeConsumer;
+    private final Consumer<Expression.ColumnReference> symbolConsumer;
     private final Set<Object> visited = Sets.newIdentityHashSet();
 
     public ExpressionWalker(Subqueries subqueries, Consumer<Expression.Call> consumer) {
-        this(subqueries, consumer, _ -> {});
+        this(subqueries, consumer, _ -> {}, _ -> {});
     }
 
-    /** Also passes each node to {@code nodeConsumer} once. */
+    /** Also passes each node to {@code nodeConsumer} once, and the symbols in expressions to {@code symbolConsumer}. */
     public ExpressionWalker(
-            Subqueries subqueries, Consumer<Expression.Call> consumer, Consumer<AnalyzedNode> nodeConsumer) {
+            Subqueries subqueries,
+            Consumer<Expression.Call> consumer,
+            Consumer<AnalyzedNode> nodeConsumer,
+            Consumer<Expression.ColumnReference> symbolConsumer) {
+        this.symbolConsumer = symbolConsumer;
         this.nodeConsumer = nodeConsumer;
         this.subqueries = subqueries;
         this.consumer = consumer;
@@ -71,6 +76,8 @@ public final class ExpressionWalker {
             visitNode(subquery.root());
         } else if (expression instanceof Expression.Call call) {
             consumer.accept(call);
+        } else if (expression instanceof Expression.ColumnReference symbol) {
+            symbolConsumer.accept(symbol);
         }
         Expressions.getChildren(expression).forEach(this::visitExpression);
     }

@@ -4,7 +4,6 @@ import static dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer.analyze;
 import static dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer.analyzeAll;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createCall;
 import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createNull;
-import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createVarchar;
 import static dev.bobbin.planner.syntax.SemanticErrors.createUnsupportedSyntaxError;
 
 import dev.bobbin.core.session.Session;
@@ -14,7 +13,6 @@ import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
-import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.syntax.SemanticErrors;
 import io.trino.sql.tree.AtLocal;
 import io.trino.sql.tree.AtTimeZone;
@@ -67,16 +65,12 @@ final class SpecialSyntaxAnalyzer {
             case AtTimeZone at ->
                 createCall(
                         node, Operators.AT_TIME_ZONE, analyze(at.getValue(), scope), analyze(at.getTimeZone(), scope));
-            case AtLocal at -> {
-                NameContext names = scope.context().getNames();
-                names.resolver()
-                        .metadata()
-                        .getRuleSession()
-                        .findTimeZoneDeviation(session)
-                        .ifPresent(names.inputs()::addDeviation);
-                yield createCall(
-                        node, Operators.AT_TIME_ZONE, analyze(at.getValue(), scope), createVarchar(session.timeZone()));
-            }
+            case AtLocal at ->
+                createCall(
+                        node,
+                        Operators.AT_TIME_ZONE,
+                        analyze(at.getValue(), scope),
+                        createCall(node, "current_timezone"));
             case JsonExists json ->
                 SharedOperand.bindPathInputs(
                         json.getJsonPathInvocation(), scope, inner -> SqlJsonAnalyzer.analyzeExists(json, inner));

@@ -123,9 +123,12 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
                 .map(Field::symbol)
                 .toList();
         AnalyzedNode result = new AnalyzedNode.SecureView(new AnalyzedNode.Project(rows, symbols, values));
-        if (restriction.filter() != null || !restriction.masks().isEmpty()) {
-            context.getNames().inputs().addRestrictedRelation(result);
-        }
+        List<ColumnReference> maskedColumns = allowedFields.stream()
+                .filter(field ->
+                        restriction.findMask(requireNonNull(field.name())).isPresent())
+                .map(Field::symbol)
+                .toList();
+        context.getNames().inputs().addRestrictedRelation(result, restriction.filter() != null, maskedColumns);
         return new Relation(result, allowedFields, deniedFields);
     }
 
@@ -160,7 +163,7 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
         }
         NameContext names = context.getNames().enterRule(name, rule.user());
         Expression expression = analyzeText(rule.parseExpression(), names, type, errorCode, subject);
-        Optional<String> deviation = DeviationFinder.findInRule(expression, names.inputs(), context);
+        Optional<String> deviation = DeviationFinder.findInRule(expression, source.node(), names.inputs(), context);
         if (deviation.isPresent()) {
             throw createDeviationError("%s of table %s".formatted(subject, name), deviation.get());
         }

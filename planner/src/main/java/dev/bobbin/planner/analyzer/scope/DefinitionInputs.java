@@ -1,8 +1,9 @@
 package dev.bobbin.planner.analyzer.scope;
 
-import com.google.common.collect.Sets;
+import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,22 +14,28 @@ import org.jspecify.annotations.Nullable;
  * user is refused if it has a deviation, which is a reason why it can mean something else for this user than for its author.
  */
 public final class DefinitionInputs {
+    private record Restriction(boolean isFiltered, List<ColumnReference> maskedColumns) {
+        static final Restriction NONE = new Restriction(false, List.of());
+    }
+
     private final boolean isRule;
     /** The text whose meaning depends on this one. The meaning of a rule is checked on its own. */
     private final @Nullable DefinitionInputs dependent;
 
-    private final Set<AnalyzedNode> restrictedRelations;
+    private final IdentityHashMap<AnalyzedNode, Restriction> restrictedRelations;
     private final Set<String> deniedColumns = new HashSet<>();
     private @Nullable String deviation;
     private boolean readsRelation;
     private boolean readsDeniedRelation;
 
     DefinitionInputs() {
-        this(false, null, Sets.newIdentityHashSet());
+        this(false, null, new IdentityHashMap<>());
     }
 
     private DefinitionInputs(
-            boolean isRule, @Nullable DefinitionInputs dependent, Set<AnalyzedNode> restrictedRelations) {
+            boolean isRule,
+            @Nullable DefinitionInputs dependent,
+            IdentityHashMap<AnalyzedNode, Restriction> restrictedRelations) {
         this.isRule = isRule;
         this.dependent = dependent;
         this.restrictedRelations = restrictedRelations;
@@ -66,13 +73,17 @@ public final class DefinitionInputs {
         return readsDeniedRelation;
     }
 
-    /** Adds the result of a row filter or a mask. */
-    public void addRestrictedRelation(AnalyzedNode node) {
-        restrictedRelations.add(node);
+    /** Adds the result of a row filter or of masks. */
+    public void addRestrictedRelation(AnalyzedNode node, boolean isFiltered, List<ColumnReference> maskedColumns) {
+        restrictedRelations.put(node, new Restriction(isFiltered, maskedColumns));
     }
 
-    public boolean isRestrictedRelation(AnalyzedNode node) {
-        return restrictedRelations.contains(node);
+    public boolean isFilteredRelation(AnalyzedNode node) {
+        return restrictedRelations.getOrDefault(node, Restriction.NONE).isFiltered();
+    }
+
+    public List<ColumnReference> listMaskedColumns(AnalyzedNode node) {
+        return restrictedRelations.getOrDefault(node, Restriction.NONE).maskedColumns();
     }
 
     /** Adds the lower-case name of a denied column of a table that the text reads. A sub-query in FROM does not pass it on. */
