@@ -5,5 +5,5 @@
 - **Cause:** After a rollback, `main` is still an ancestor of the branch.
 - **Fix:** The fast-forward fails if the snapshot log shows that `main` once had one of the snapshots that it would gain.
 - **Failed attempts:** None.
-- **Cost:** An expiry can shorten that log.
+- **Cost:** See [fast-forward-still-undoes-rollback](fast-forward-still-undoes-rollback.md).
 - **Test:** `IcebergStatementsTest.aFastForwardNeverUndoesARollback`.

@@ -225,6 +225,32 @@ class IcebergStatementsTest {
     }
 
     @Test
+    void aBranchOutlastsColumnsThatAreAddedAgainAroundAReplacement() {
+        sql.execute("CREATE TABLE t (id, a, b) AS VALUES (1, 2, 3)");
+        sql.execute("CREATE BRANCH audit IN TABLE t");
+        sql.execute("ALTER TABLE t DROP COLUMN a");
+        sql.execute("ALTER TABLE t ADD COLUMN a varchar");
+        sql.execute("CREATE OR REPLACE TABLE t (id integer, b integer, a varchar)");
+        sql.execute("ALTER TABLE t DROP COLUMN b");
+        sql.execute("ALTER TABLE t ADD COLUMN b date");
+        sql.assertRows("SELECT id, a IS NULL, b IS NULL FROM t FOR VERSION AS OF 'audit'", "VALUES (1, true, true)");
+    }
+
+    @Test
+    void aRollbackOutlastsTheSnapshotLog() {
+        createTable(2);
+        String start = getSnapshotId();
+        sql.execute("INSERT INTO t VALUES (-1, 'a')");
+        sql.execute("CREATE BRANCH audit IN TABLE t");
+        sql.execute("INSERT INTO t@audit VALUES (4, 'a')");
+        sql.execute("INSERT INTO t VALUES (-2, 'a')");
+        sql.execute("ALTER TABLE t EXECUTE rollback_to_snapshot(%s)".formatted(start));
+        sql.execute("ALTER TABLE t EXECUTE expire_snapshots(retention_threshold => '0s', retain_last => 2)");
+        sql.assertFails(
+                "ALTER BRANCH main IN TABLE t FAST FORWARD TO audit", "GENERIC_USER_ERROR", "a rollback has removed");
+    }
+
+    @Test
     void aFastForwardNeverUndoesARollback() {
         createTable(2);
         String start = getSnapshotId();

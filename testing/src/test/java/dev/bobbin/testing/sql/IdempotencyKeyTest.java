@@ -67,6 +67,27 @@ class IdempotencyKeyTest {
     }
 
     @Test
+    void retryFailsAfterItsBranchOrColumnWasReset() {
+        String reset = "CREATE OR REPLACE BRANCH audit IN TABLE orders";
+        String insert = "INSERT INTO orders@audit VALUES 2";
+        for (String sql : List.of(
+                reset,
+                insert,
+                insert,
+                reset,
+                "ALTER TABLE target ADD COLUMN c integer",
+                "INSERT INTO target VALUES (1, 2)",
+                "ALTER TABLE target DROP COLUMN c",
+                "ALTER TABLE target ADD COLUMN c integer")) {
+            assertThat(executeWithKey(sql, "north", "UTC")).as(sql).isNull();
+        }
+
+        assertThat(executeWithKey(insert, "north", "UTC")).isEqualTo(REUSED);
+        assertThat(executeWithKey("INSERT INTO target VALUES (1, 2)", "north", "UTC"))
+                .isEqualTo(REUSED);
+    }
+
+    @Test
     void replacementOfATableThatHasTheKeyIsRefused() {
         assertThat(executeWithKey(INSERT, "north", "UTC")).isNull();
         assertThat(executeWithKey("CREATE OR REPLACE TABLE target (id integer)", "north", "UTC"))

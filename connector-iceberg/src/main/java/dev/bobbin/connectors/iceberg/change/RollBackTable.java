@@ -1,12 +1,12 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import dev.bobbin.connectors.iceberg.schema.References;
 import dev.bobbin.connectors.iceberg.schema.SnapshotSchemas;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import java.util.Optional;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -36,11 +36,6 @@ public record RollBackTable(TableIdentity table, long snapshotId) implements Tab
                     "Snapshot %d does not fit table %s: %s. Restore it with CREATE OR REPLACE TABLE and FOR VERSION AS OF"
                             .formatted(snapshotId, table.name(), difference.get()));
         }
-        return CommitDecision.ofMetadata(
-                table.name(),
-                base,
-                TableMetadata.buildFrom(base)
-                        .setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH)
-                        .build());
+        return CommitDecision.ofMetadata(table.name(), base, new References(base).rollBack(snapshotId));
     }
 }

@@ -1,16 +1,19 @@
 package dev.bobbin.connectors.iceberg.schema;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Streams;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import org.apache.iceberg.Schema;
+import java.util.stream.Collectors;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The branches and tags of a table. */
 public record References(TableMetadata table) {
+    private static final String ROLLED_BACK_PREFIX = "bobbin.rolled-back.";
+
     /** Returns metadata that is never committed, whose current snapshot is that of {@code branch}; or the table's own for null. */
     public TableMetadata selectBranch(@Nullable String branch) {
         return branch == null
@@ -41,18 +46,62 @@ public record References(TableMetadata table) {
         return head;
     }
 
-    /** Throws if a branch other than the main one would lose values when {@code replacement} becomes the table's schema. */
-    void checkBranchesFit(Schema replacement) {
-        new TreeMap<>(table.refs()).forEach((name, reference) -> {
-            if (reference.isBranch() && !name.equals(SnapshotRef.MAIN_BRANCH)) {
-                SnapshotSchemas.findReplacedField(table.schema(), replacement).ifPresent(conflict -> {
-                    throw new BobbinException(
-                            StandardErrorCode.NOT_SUPPORTED,
-                            "The rows of branch '%s' would not fit the replaced table: %s. Drop the branch first; create_tag keeps its snapshot readable"
-                                    .formatted(name, conflict));
-                });
-            }
+    /** Returns {@code replacement} of the table with a record of this check. It throws if a branch other than the main one would lose values. */
+    TableMetadata checkBranchesFit(TableMetadata replacement) {
+        String branch = table.refs().entrySet().stream()
+                .filter(entry -> entry.getValue().isBranch() && !entry.getKey().equals(SnapshotRef.MAIN_BRANCH))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .findFirst()
+                .orElse(null);
+        if (branch == null) {
+            return replacement;
+        }
+        SnapshotSchemas.findReplacedField(table.schema(), replacement.schema()).ifPresent(conflict -> {
+            throw new BobbinException(
+                    StandardErrorCode.NOT_SUPPORTED,
+                    "The rows of branch '%s' would not fit the replaced table: %s. Drop the branch first; create_tag keeps its snapshot readable"
+                            .formatted(branch, conflict));
         });
+        // A branch that an earlier, unchecked replacement has broken must stay refused.
+        boolean hasBrokenBranch = table.refs().values().stream()
+                .filter(SnapshotRef::isBranch)
+                .anyMatch(reference -> SnapshotSchemas.findReplacementConflict(
+                                table, table.snapshot(reference.snapshotId()))
+                        .isPresent());
+        return hasBrokenBranch
+                ? replacement
+                : TableMetadata.buildFrom(replacement)
+                        .setProperties(Map.of(
+                                SnapshotSchemas.CHECKED_SCHEMA_PROPERTY, String.valueOf(replacement.currentSchemaId())))
+                        .build();
+    }
+
+    /**
+     * Returns the table with {@code snapshotId} as the head of its main branch. A property names the oldest snapshot that the branch loses,
+     * since an expiry can clear the snapshot log.
+     */
+    public TableMetadata rollBack(long snapshotId) {
+        Set<Long> keptIds = listAncestorIds(snapshotId);
+        Set<String> obsolete = table.properties().keySet().stream()
+                .filter(name -> name.startsWith(ROLLED_BACK_PREFIX))
+                .filter(name -> {
+                    long id = Long.parseLong(name.substring(ROLLED_BACK_PREFIX.length()));
+                    return table.snapshot(id) == null || keptIds.contains(id);
+                })
+                .collect(Collectors.toSet());
+        TableMetadata.Builder builder = TableMetadata.buildFrom(table).removeProperties(obsolete);
+        if (table.currentSnapshot() != null) {
+            Streams.findLast(listAncestorIds(table.currentSnapshot().snapshotId()).stream()
+                            .filter(id -> !keptIds.contains(id)))
+                    .ifPresent(id -> builder.setProperties(Map.of(ROLLED_BACK_PREFIX + id, "true")));
+        }
+        return builder.setBranchSnapshot(snapshotId, SnapshotRef.MAIN_BRANCH).build();
+    }
+
+    /** Returns {@code snapshotId} and its ancestors, newest first. */
+    private Set<Long> listAncestorIds(long snapshotId) {
+        return ImmutableSet.copyOf(SnapshotUtil.ancestorIds(table.snapshot(snapshotId), table::snapshot));
     }
 
     void createReference(TableAlteration.CreateReference create, TableMetadata.Builder builder) {
@@ -123,7 +172,16 @@ public record References(TableMetadata table) {
     /** Only a rollback takes the main branch from a snapshot to one of its ancestors. */
     private void checkNotRolledBack(long mainId, long targetId, String target) {
         Set<Long> newIds = ImmutableSet.copyOf(SnapshotUtil.ancestorIdsBetween(targetId, mainId, table::snapshot));
-        if (table.snapshotLog().stream().anyMatch(entry -> newIds.contains(entry.snapshotId()))) {
+        // Another engine's rollback shows only in the log. A former head of the branch had all its ancestors.
+        Set<Long> formerIds = new HashSet<>();
+        for (HistoryEntry entry : table.snapshotLog()) {
+            Snapshot snapshot = table.snapshot(entry.snapshotId());
+            while (snapshot != null && formerIds.add(snapshot.snapshotId())) {
+                snapshot = snapshot.parentId() == null ? null : table.snapshot(snapshot.parentId());
+            }
+        }
+        if (newIds.stream()
+                .anyMatch(id -> formerIds.contains(id) || table.properties().containsKey(ROLLED_BACK_PREFIX + id))) {
             throw new BobbinException(
                     StandardErrorCode.GENERIC_USER_ERROR,
                     "Branch '%s' has snapshots that a rollback has removed from 'main'. To restore them, call rollback_to_snapshot(%d)"

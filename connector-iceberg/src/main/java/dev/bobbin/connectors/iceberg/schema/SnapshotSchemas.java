@@ -1,9 +1,9 @@
 package dev.bobbin.connectors.iceberg.schema;
 
 import com.google.common.collect.Streams;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -14,6 +14,9 @@ import org.apache.iceberg.util.SnapshotUtil;
 
 /** Compares the schema with which a snapshot was written with another one. A replacement can keep a field's ID and change its type. */
 public final class SnapshotSchemas {
+    /** The ID of the schema of the last replacement that was checked against the table's branches. */
+    static final String CHECKED_SCHEMA_PROPERTY = "bobbin.branches-fit-schema";
+
     private SnapshotSchemas() {}
 
     /** Returns the schema that {@code snapshot} was written with, or the table's current one if that is not recorded. */
@@ -63,19 +66,27 @@ public final class SnapshotSchemas {
                 .findFirst();
     }
 
-    /** Describes a field of {@code current} that would not show the values that its name has in rows of {@code written}. */
+    /** Returns the names of {@code written} that a new field has in {@code current}. */
+    public static List<String> listReusedNames(Schema written, Schema current) {
+        return TypeUtil.indexByName(written.asStruct()).entrySet().stream()
+                .filter(field ->
+                        current.findField(field.getValue()) == null && current.findField(field.getKey()) != null)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
+    /**
+     * Describes a field of {@code current} that would not show the values that its name has in rows of {@code written}. A new field of the
+     * same type was dropped and added, since a replacement would have kept it.
+     */
     static Optional<String> findReplacedField(Schema written, Schema current) {
         return findRetypedField(written, current)
-                .or(() -> new TreeMap<>(TypeUtil.indexByName(written.asStruct()))
-                        .entrySet().stream()
-                                .filter(field -> current.findField(field.getValue()) == null
-                                        && current.findField(field.getKey()) != null)
-                                .map(field -> "column '%s' had the type %s, and was replaced by one of type %s"
-                                        .formatted(
-                                                field.getKey(),
-                                                written.findType(field.getValue()),
-                                                current.findType(field.getKey())))
-                                .findFirst())
+                .or(() -> listReusedNames(written, current).stream()
+                        .filter(name -> !written.findType(name).equals(current.findType(name)))
+                        .map(name -> "column '%s' had the type %s, and was replaced by one of type %s"
+                                .formatted(name, written.findType(name), current.findType(name)))
+                        .findFirst())
                 .or(() -> findNullableField(written, current));
     }
 
@@ -87,7 +98,9 @@ public final class SnapshotSchemas {
         Snapshot root = table.currentSnapshot() == null
                 ? null
                 : SnapshotUtil.oldestAncestorOf(table.currentSnapshot().snapshotId(), table::snapshot);
-        if (root == null || root.parentId() != null) {
+        if (root == null
+                || root.parentId() != null
+                || String.valueOf(root.schemaId()).equals(table.properties().get(CHECKED_SCHEMA_PROPERTY))) {
             return Optional.empty();
         }
         return Streams.stream(SnapshotUtil.ancestorsOf(head.snapshotId(), table::snapshot))
@@ -95,6 +108,9 @@ public final class SnapshotSchemas {
                 .filter(snapshot -> snapshot.sequenceNumber() < root.sequenceNumber()
                         || (root.sequenceNumber() == 0 && snapshot.timestampMillis() <= root.timestampMillis()))
                 .findFirst()
-                .flatMap(snapshot -> findReplacedField(getWriteSchema(table, snapshot), table.schema()));
+                .map(snapshot -> getWriteSchema(table, snapshot))
+                .filter(written ->
+                        findReplacedField(written, getWriteSchema(table, root)).isPresent())
+                .flatMap(written -> findReplacedField(written, table.schema()));
     }
 }

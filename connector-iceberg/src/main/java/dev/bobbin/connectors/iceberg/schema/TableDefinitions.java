@@ -116,8 +116,8 @@ public final class TableDefinitions {
                             .immutableCopy())
                     .removeProperties(new DistinctCounts(base).listPropertyNames())
                     .build();
-            new References(base).checkBranchesFit(replacement.schema());
-            return checkReadable(SchemaProperties.updateProperties(base.schema(), replacement));
+            return checkReadable(SchemaProperties.updateProperties(
+                    base.schema(), new References(base).checkBranchesFit(replacement)));
         } catch (ValidationException | IllegalArgumentException e) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
