@@ -22,6 +22,9 @@ public record MetadataDeletion(Predicate<List<String>> hasProtectedFile) {
 
     private static final String NO_EXPIRY = "none";
 
+    /** Readers of the property ignore the case, which tells a suspension from an owner's later {@code false}. */
+    private static final String SUSPENDED_VALUE = "FALSE";
+
     /** Returns {@code table} without the suspension of the expiry {@code key}. The commit then decides whether the deletion resumes. */
     public static TableMetadata finishExpiry(TableMetadata table, String key) {
         return key.equals(table.properties().get(SUSPENSION_PROPERTY))
@@ -34,16 +37,22 @@ public record MetadataDeletion(Predicate<List<String>> hasProtectedFile) {
     /** Returns {@code updated}, the successor of {@code base} in the change {@code key}, with the deletion suspended or resumed. */
     TableMetadata adjustProperties(String key, TableMetadata base, TableMetadata updated) {
         String suspension = updated.properties().get(SUSPENSION_PROPERTY);
-        if (suspension == null && !updated.propertyAsBoolean(METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
-            return updated;
+        boolean isSuspended = suspension != null
+                && SUSPENDED_VALUE.equals(updated.properties().get(METADATA_DELETE_AFTER_COMMIT_ENABLED));
+        if (!isSuspended && !updated.propertyAsBoolean(METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
+            return suspension == null
+                    ? updated
+                    : TableMetadata.buildFrom(updated)
+                            .removeProperties(Set.of(SUSPENSION_PROPERTY))
+                            .build();
         }
         String expiryKey = updated.changes().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)
                 ? key
                 : suspension == null ? NO_EXPIRY : suspension;
         if (!expiryKey.equals(NO_EXPIRY) || hasProtectedFile.test(listMetadataFiles(base))) {
             return TableMetadata.buildFrom(updated)
-                    .setProperties(
-                            Map.of(METADATA_DELETE_AFTER_COMMIT_ENABLED, "false", SUSPENSION_PROPERTY, expiryKey))
+                    .setProperties(Map.of(
+                            METADATA_DELETE_AFTER_COMMIT_ENABLED, SUSPENDED_VALUE, SUSPENSION_PROPERTY, expiryKey))
                     .build();
         }
         return suspension == null

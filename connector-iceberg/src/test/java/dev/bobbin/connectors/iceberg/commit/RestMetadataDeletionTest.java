@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another engine has told a REST server to delete the files that leave a table's metadata log. */
 class RestMetadataDeletionTest extends CatalogFixture {
@@ -20,8 +22,10 @@ class RestMetadataDeletionTest extends CatalogFixture {
         super("iceberg-rest");
     }
 
-    @Test
-    void keepsTheMetadataFilesOfARegisteredTable() throws IOException {
+    /** @param isDisabled whether the owner turns the deletion off while it is suspended */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsTheMetadataFilesOfARegisteredTable(boolean isDisabled) throws IOException {
         properties.put("iceberg.register-table-procedure.enabled", "true");
         first = Lakehouse.connect(properties);
         Map<String, String> arguments =
@@ -33,9 +37,15 @@ class RestMetadataDeletionTest extends CatalogFixture {
 
         for (int id = 4; id < 8; id++) {
             first.execute(first.prepareInsert("t", createRows(id, id + 1)));
+            if (isDisabled && id == 4) {
+                changeAsOtherEngine(table -> table.updateProperties()
+                        .set(METADATA_DELETE_AFTER_COMMIT_ENABLED, "false")
+                        .commit());
+            }
         }
         assertThat(files).allMatch(Files::exists);
-        assertThat(getMetadata("t").properties()).containsEntry(METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
+        assertThat(getMetadata("t").properties())
+                .containsEntry(METADATA_DELETE_AFTER_COMMIT_ENABLED, String.valueOf(!isDisabled));
     }
 
     @Test
