@@ -4,7 +4,10 @@
 - **Symptom:** After `ALTER TABLE ... RENAME`, a wider rule below applied to a filtered or denied table. A renamed `optional` column lost its
   mask.
 - **Cause:** Rules match names.
-- **Fix:** The rename is refused until the rule has the new name, unless no later rule could grant all of the renamed table.
-- **Failed attempts:** None.
+- **Fix:** The rename is refused until the rule has the new name, unless no later rule could grant the renamed table without the same
+  restriction.
+- **Failed attempts:** The first version accepted any later rule with a restriction, so one `optional` column rule for all tables turned the
+  check off.
 - **Cost:** A tool that swaps tables by renames, as dbt does, needs its temporary names in the rule. Renames by other engines are not seen.
-- **Test:** `RuleMeaningTest.renameThatLiftsARuleIsRefused` and `renameThatLiftsNoRuleIsAllowed`.
+- **Test:** `RuleMeaningTest.renameThatLiftsARuleIsRefused`, `renameThatLiftsNoRuleIsAllowed` and
+  `laterRuleWithAnotherRestrictionDoesNotAllowARename`.

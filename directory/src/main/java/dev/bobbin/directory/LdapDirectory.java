@@ -24,9 +24,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,6 +44,9 @@ final class LdapDirectory {
      * escaping in a distinguished name or a filter.
      */
     private static final Pattern CANONICAL_USER = Pattern.compile("[a-z0-9._@'-]+( [a-z0-9._@'-]+)*");
+
+    private static final Pattern LOGIN_ATTRIBUTE =
+            Pattern.compile("\\(([\\w-]+)=" + Pattern.quote(DirectoryConfig.USER_PLACEHOLDER) + "\\)");
 
     /** Some servers report an unknown, locked or disabled account with a code other than that for invalid credentials. */
     private static final Set<ResultCode> REFUSAL_CODES = Set.of(
@@ -120,6 +125,7 @@ final class LdapDirectory {
             bindServiceAccount(connection);
             List<String> names = searchLoginEntries(connection, user);
             return names.size() == 1
+                    && isPrimaryName(connection, user, names.getFirst())
                     && tryBind(connection, names.getFirst(), password)
                     && canFindGroups(connection, user, names.getFirst());
         }
@@ -132,6 +138,36 @@ final class LdapDirectory {
             }
         }
         return false;
+    }
+
+    /**
+     * Rules and the group file would take an alias for another user. So an entry logs in only by the first attribute of the filter that it
+     * has, and by one value of that: the one in its distinguished name, or else the least.
+     */
+    private boolean isPrimaryName(LDAPConnection connection, String user, String entryName) throws LDAPException {
+        Matcher attributes = LOGIN_ATTRIBUTE.matcher(loginFilter.orElseThrow());
+        while (attributes.find()) {
+            List<String> values = searchEntries(connection, entryName, formatLoginFilter(user), attributes.group(1))
+                    .flatMap(entry -> entry.getAttributes().stream())
+                    .flatMap(attribute -> Stream.of(attribute.getValues()))
+                    .map(value -> value.toLowerCase(Locale.ROOT))
+                    .sorted()
+                    .toList();
+            if (!values.isEmpty()) {
+                String primaryName = Stream.of(
+                                requireNonNull(new DN(entryName).getRDN()).getAttributeValues())
+                        .map(value -> value.toLowerCase(Locale.ROOT))
+                        .filter(values::contains)
+                        .findFirst()
+                        .orElse(values.getFirst());
+                if (!primaryName.equals(user)) {
+                    LOG.warn(
+                            "Refused the login of user {}, because the user of {} is {}", user, entryName, primaryName);
+                }
+                return primaryName.equals(user);
+            }
+        }
+        return true;
     }
 
     /**
@@ -187,12 +223,12 @@ final class LdapDirectory {
                 .toList();
     }
 
+    private String formatLoginFilter(String user) {
+        return loginFilter.orElseThrow().replace(DirectoryConfig.USER_PLACEHOLDER, Filter.encodeValue(user));
+    }
+
     private List<String> searchLoginEntries(LDAPConnection connection, String user) throws LDAPException {
-        return loginFilter.isEmpty()
-                ? List.of()
-                : searchUsers(
-                        connection,
-                        loginFilter.get().replace(DirectoryConfig.USER_PLACEHOLDER, Filter.encodeValue(user)));
+        return loginFilter.isEmpty() ? List.of() : searchUsers(connection, formatLoginFilter(user));
     }
 
     /** Binds the service account, and returns the distinguished name by which groups list {@code user}, which can be an alias for logins. */

@@ -108,9 +108,17 @@ class UserDirectoryTest {
         properties.put("security.ldap.group-base-dn", "dc=test");
         UserDirectory directory =
                 createDirectory("security.ldap.group-auth-pattern", "(|(uid=${USER})(title=${USER}))");
-        assertThat(directory.verifyPassword("analyst", "alice-secret")).isTrue();
         assertThat(listGroups(directory, "analyst")).containsExactly("analysts");
         assertThat(listGroups(directory, "ana*")).isEmpty();
+    }
+
+    @Test
+    void entryLogsInByOneName() throws LDAPException, LDIFException {
+        server.add("dn: uid=dan,dc=test", "uid: adams", "uid: dan", "mail: dan@test", "userPassword: secret");
+        server.add("dn: cn=Eve,dc=test", "cn: Eve", "mail: Eve@test", "userPassword: secret");
+        UserDirectory directory = createDirectory("security.ldap.group-auth-pattern", "(|(uid=${USER})(mail=${USER}))");
+        assertThat(List.of("dan", "eve@test")).allMatch(user -> directory.verifyPassword(user, "secret"));
+        assertThat(List.of("adams", "dan@test")).noneMatch(user -> directory.verifyPassword(user, "secret"));
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -150,6 +151,25 @@ class RuleMeaningTest {
     void conditionInTheSelectListOfAViewIsChecked(String query) {
         assertThatThrownBy(() -> planStatement(NO_RULE, createViewOf(query), FOREIGN_SESSION))
                 .hasMessageContaining("cannot be applied");
+    }
+
+    @Test
+    void versionOfAViewsTableNeedsTheConfiguredZone() {
+        String query = "SELECT region FROM contracts FOR TIMESTAMP AS OF TIMESTAMP '2100-01-01 00:00:00'";
+        long startEpochMillis = Instant.parse("2101-01-01T00:00:00Z").toEpochMilli();
+        runner.execute("CREATE VIEW published AS " + query, Session.of("owner", "lake", "hr", startEpochMillis));
+        assertThatThrownBy(() ->
+                        planStatement(NO_RULE, "TABLE published", Session.of("ann", "lake", "hr", startEpochMillis)))
+                .hasMessageContaining("SET TIME ZONE");
+    }
+
+    @Test
+    void laterRuleWithAnotherRestrictionDoesNotAllowARename() {
+        String rules = """
+                {"table": "invoices", "access": "none"},
+                {"access": "read", "columns": [{"name": "ssn", "allow": false, "optional": true}]}""";
+        assertThatThrownBy(() -> planStatement(rules, "ALTER TABLE invoices RENAME TO bills", OWNER))
+                .hasMessageContaining("restricts only the first name");
     }
 
     @Test

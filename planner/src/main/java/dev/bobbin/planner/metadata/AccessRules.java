@@ -110,7 +110,7 @@ public final class AccessRules {
     }
 
     /**
-     * Returns the number, from 1, of a rule that restricts or denies {@code name}, and whose users a later rule could give all of
+     * Returns the number, from 1, of a rule that restricts or denies {@code name}, and whose users a later rule could give more of
      * {@code newName}. A table may leave a schema or a catalog that is denied as a whole, as when it is published.
      */
     OptionalInt findRuleEndedByRename(TableName name, TableName newName) {
@@ -119,7 +119,7 @@ public final class AccessRules {
             if ((rule.restriction() != null || (rule.access() == Access.NONE && rule.table() != null))
                     && mayApplyToTable(rule, name)
                     && !mayApplyToTable(rule, newName)
-                    && mayGrantAllAfter(index, newName)) {
+                    && mayGrantMoreAfter(index, newName)) {
                 return OptionalInt.of(index + 1);
             }
         }
@@ -140,13 +140,15 @@ public final class AccessRules {
     }
 
     /** Patterns cannot be compared, so the users of two rules may always overlap, and one has all of the other's only by the same text. */
-    private boolean mayGrantAllAfter(int ruleIndex, TableName name) {
+    private boolean mayGrantMoreAfter(int ruleIndex, TableName name) {
         for (int index = 0; index < rules.size(); index++) {
             AccessRule other = rules.get(index);
             if (!mayApplyToTable(other, name)) {
                 continue;
             }
-            if (index > ruleIndex && other.access() != Access.NONE && other.restriction() == null) {
+            if (index > ruleIndex
+                    && other.access() != Access.NONE
+                    && !hasSameRestriction(other, rules.get(ruleIndex))) {
                 return true;
             }
             if (other.hasAllUsersOf(rules.get(ruleIndex))) {
@@ -154,6 +156,10 @@ public final class AccessRules {
             }
         }
         return false;
+    }
+
+    private static boolean hasSameRestriction(AccessRule first, AccessRule second) {
+        return first.restriction() != null && first.restriction().equals(second.restriction());
     }
 
     private static boolean mayApplyToTable(AccessRule rule, TableName name) {

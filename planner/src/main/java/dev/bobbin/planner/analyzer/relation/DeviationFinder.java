@@ -56,6 +56,11 @@ final class DeviationFinder {
         return new DeviationFinder(inputs, context).findDeviation(walker -> walker.visitNode(view));
     }
 
+    /** Adds the deviations of a constant that selects rows, but is evaluated during the analysis, to the enclosing text. */
+    static void addConstantCondition(Expression constant, AnalysisContext context) {
+        var _ = findInRule(constant, AnalyzedNode.SINGLE_ROW, context.getNames().inputs(), context);
+    }
+
     private Optional<String> findDeviation(Consumer<ExpressionWalker> traversal) {
         traversal.accept(new ExpressionWalker(context.getSubqueries(), this::visitCall, this::visitNode, _ -> {}));
         checkOuterJoins();

@@ -25,8 +25,9 @@ final class VersionAnalyzer {
         Node node = period.getEnd().orElseThrow();
         Expression pointer = ExpressionAnalyzer.analyzeConstant(node, context, "A table version");
         boolean byTime = period.getRangeType() == QueryPeriod.RangeType.TIMESTAMP;
-        Value value = context.evaluate(
-                byTime ? ExpressionFactory.coerce(pointer, INSTANT, node, "FOR TIMESTAMP AS OF") : pointer);
+        Expression coerced = byTime ? ExpressionFactory.coerce(pointer, INSTANT, node, "FOR TIMESTAMP AS OF") : pointer;
+        DeviationFinder.addConstantCondition(coerced, context);
+        Value value = context.evaluate(coerced);
         if (Value.isNull(value)) {
             throw createError(INVALID_ARGUMENTS, node, "A table version cannot be NULL");
         }
