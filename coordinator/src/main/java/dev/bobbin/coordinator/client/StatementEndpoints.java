@@ -214,6 +214,11 @@ final class StatementEndpoints {
                 service.cancel(queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled")));
         closeReader(call, false);
         openResults.remove(queryId);
+        if (status.successorId() != null) {
+            return HttpReply.ofText(
+                    HttpStatus.CONFLICT_409,
+                    "Query " + queryId + " is not canceled, because it was resumed as query " + status.successorId());
+        }
         // A client that has had a page knows the outcome, and only closes the result.
         return !status.hasFailedWithoutEffect() && status.effect() == StatementEffect.CHANGE && getToken(call) <= 0
                 ? HttpReply.ofText(

@@ -116,7 +116,8 @@ public final class LateCancellations implements AutoCloseable {
     }
 
     private static String formatWarning(QueryId queryId) {
-        return "The cancel of query %s had no effect, because the commit of its change had begun".formatted(queryId);
+        return "The cancel of query %s had no effect, because the commit of its change had begun or it had been resumed"
+                .formatted(queryId);
     }
 
     private void saveRecords() {

@@ -9,6 +9,7 @@ import dev.bobbin.testing.ProcessCluster;
 import io.trino.jdbc.TrinoConnection;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.chrome.ChromeDriver;
+import tools.jackson.databind.JsonNode;
 
 /** Fails held queries by a time limit, and resumes them through JDBC and the web UI. */
 class ResumeQueryIT {
@@ -101,6 +103,29 @@ class ResumeQueryIT {
 
         assertThat(execute(formatCall(failedId))).isEqualTo(500);
         assertThat(cluster.query("SELECT count(*) FROM iceberg.s.keyed")).containsExactly(List.of(500L));
+    }
+
+    @Test
+    void cancelOfTheFirstRunIsRefusedWithTheIdOfItsResume() throws IOException {
+        RawClient client = new RawClient(cluster.getUri());
+        Path holdFile = Files.writeString(directory.resolve("hold"), "");
+        JsonNode first = null;
+        try {
+            for (int limitSeconds = 1; first == null && limitSeconds <= 64; limitSeconds *= 2) {
+                JsonNode submitted = client.withHeader("X-Trino-Session", "query_max_run_time=" + limitSeconds + "s")
+                        .post(SUMS);
+                first = client.finish(submitted).toString().contains("resume_query") ? submitted : null;
+            }
+        } finally {
+            Files.delete(holdFile);
+        }
+        assertThat(first).isNotNull();
+        JsonNode resumed = client.finish(client.post(formatCall(RawClient.getId(first))));
+
+        HttpResponse<String> cancel = client.send("DELETE", RawClient.getNextPath(first), "");
+
+        assertThat(cancel.statusCode()).isEqualTo(409);
+        assertThat(cancel.body()).contains("it was resumed as query " + RawClient.getId(resumed));
     }
 
     @Test
