@@ -104,7 +104,7 @@ public record Export(
 
     @Override
     public void cleanUp(FileStorage storage) {
-        storage.cleanDirectory(stagingDirectory, Set.of());
+        deleteStagedFiles(storage, Set.of());
         deleteEmptyDirectories(storage);
         storage.cleanDirectory(stateDirectory, Set.of());
     }
@@ -112,6 +112,18 @@ public record Export(
     /** Makes the state directory exist, which hides the table's name from {@link #listTableDirectories}. */
     void markRunning(FileStorage storage) {
         storage.createFileIfAbsent(stateDirectory + "/" + UUID.randomUUID(), new byte[0]);
+    }
+
+    /** {@code _SUCCESS} is staged beside the staging directory, so that nothing remains to be removed when a consumer sees it. */
+    String getMarkerPrefix() {
+        return stagingDirectory + "-";
+    }
+
+    void deleteStagedFiles(FileStorage storage, Set<String> keptMarkers) {
+        storage.deleteFiles(storage.listAllFiles(directory).keySet().stream()
+                .filter(location -> location.startsWith(getMarkerPrefix()) && !keptMarkers.contains(location))
+                .toList());
+        storage.cleanDirectory(stagingDirectory, Set.of());
     }
 
     void deleteEmptyDirectories(FileStorage storage) {

@@ -44,9 +44,9 @@ record ExportPublisher(FileStorage storage, String key, Export export) {
                         .hashString(String.join("\n", Lists.transform(written, StagedFile::location)), UTF_8)
                         .toString());
         ExportFormat format = export.createFormat();
-        String successFile = stageFile(new byte[0]);
+        String successFile = stageFile(export.getMarkerPrefix(), new byte[0]);
         String declaration = format.findDeclaration()
-                .map(json -> stageFile(json.getBytes(UTF_8)))
+                .map(json -> stageFile(export.stagingDirectory() + "/", json.getBytes(UTF_8)))
                 .orElse(null);
         List<String> parts = written.isEmpty()
                 ? List.of(new ExportWriter(storage, export, Long.MAX_VALUE).writeEmptyFile())
@@ -110,12 +110,18 @@ record ExportPublisher(FileStorage storage, String key, Export export) {
             markPublished(completion.get());
             return Optional.of(new CommitResult.Committed(claim.rowCount()));
         }
+        if (claim.equals(winner)
+                && !written.isEmpty()
+                && written.stream().noneMatch(file -> staged.contains(file.location()))
+                && countParts() == 0) {
+            // The directory was removed just before the claim, so no call can move a part.
+            fence.checkLeadership();
+            DirectoryClaim.removeClaim(storage, export.directory());
+            return Optional.of(createMissingFilesResult());
+        }
         if (winner == null && isEmpty) {
             if (!staged.containsAll(Lists.transform(written, StagedFile::location))) {
-                return Optional.of(new CommitResult.Rejected(new BobbinException(
-                        ConnectorErrorCode.FILE_MISSING,
-                        "The coordinator does not see all files that the workers wrote to %s. Check that all nodes share its storage, and that no program has removed the directory"
-                                .formatted(export.stagingDirectory()))));
+                return Optional.of(createMissingFilesResult());
             }
             fence.checkLeadership();
             winner = claim.tryAcquire(storage, export.directory());
@@ -147,12 +153,11 @@ record ExportPublisher(FileStorage storage, String key, Export export) {
     /** @param completion names the only file that may become {@code _SUCCESS}. If that file is gone, it has been moved. */
     private void markPublished(FileEntry completion) {
         String successFile = new String(DirectoryClaim.readContent(storage, completion), UTF_8);
-        deleteIfPermitted(() -> storage.cleanDirectory(export.stagingDirectory(), Set.of(successFile)));
+        deleteIfPermitted(() -> export.deleteStagedFiles(storage, Set.of(successFile)));
         if (DirectoryClaim.findFile(storage, successFile).isPresent()) {
             moveFile(new Move(successFile, DirectoryClaim.getSuccessLocation(export.directory())));
             deleteIfPermitted(() -> storage.deleteFiles(List.of(successFile)));
         }
-        storage.deleteEmptyDirectories(export.stagingDirectory());
     }
 
     /** A live commit has a staged file or a part. Files move from the first listing to the second. */
@@ -177,8 +182,8 @@ record ExportPublisher(FileStorage storage, String key, Export export) {
         }
     }
 
-    private String stageFile(byte[] content) {
-        String location = export.stagingDirectory() + "/" + UUID.randomUUID();
+    private String stageFile(String prefix, byte[] content) {
+        String location = prefix + UUID.randomUUID();
         storage.createFileIfAbsent(location, content);
         return location;
     }
@@ -201,5 +206,12 @@ record ExportPublisher(FileStorage storage, String key, Export export) {
 
     private String getCompletionRecord() {
         return export.stateDirectory() + "/complete";
+    }
+
+    private CommitResult createMissingFilesResult() {
+        return new CommitResult.Rejected(new BobbinException(
+                ConnectorErrorCode.FILE_MISSING,
+                "The coordinator does not see all files that the workers wrote to %s. Check that all nodes share its storage, and that no program has removed the directory"
+                        .formatted(export.stagingDirectory())));
     }
 }

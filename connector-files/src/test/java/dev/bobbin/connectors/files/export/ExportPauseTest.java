@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.files.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
@@ -110,6 +111,21 @@ class ExportPauseTest {
                 },
                 statement -> assertThat(listNames(statement))
                         .containsExactly("_SUCCESS", "_bobbin_export", "part-00000-%032x.parquet".formatted(keyCount)));
+    }
+
+    @Test
+    void aRemovalJustBeforeTheClaimEndsTheExport() {
+        Statement statement = writeRows("t", "CSV", 2);
+        AtomicInteger fenceCount = new AtomicInteger();
+        assertThatThrownBy(() -> statement.commit(storage, () -> {
+                    if (fenceCount.incrementAndGet() == 1) {
+                        removeDirectory(statement);
+                    }
+                }))
+                .isInstanceOf(BobbinException.class);
+
+        assertThat(statement.commit(storage, LEADER)).isInstanceOf(CommitResult.Rejected.class);
+        assertThat(listNames(statement)).isEmpty();
     }
 
     @Test

@@ -99,9 +99,12 @@ public record CatalogBackup(
             // damage.
             if (!earlierProblems.addAll(problems)) {
                 // A list is written before the commit that needs it, so this listing has all those of the checkpoint.
-                if (warehouse.root() != null) {
-                    copier.copyFiles(new ProtectedFiles(storage, warehouse.getRoot()).listFiles(), keptFiles, _ -> {});
-                }
+                Stream.concat(
+                                Stream.ofNullable(warehouse.root()),
+                                results.values().stream().flatMap(result -> result.listRoots().stream()))
+                        .distinct()
+                        .forEach(root ->
+                                copier.copyFiles(new ProtectedFiles(storage, root).listFiles(), keptFiles, _ -> {}));
                 return finishCopy(checkpoint, results, directory, keptFiles);
             }
             results.keySet()

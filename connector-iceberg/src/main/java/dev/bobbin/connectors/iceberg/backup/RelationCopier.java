@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.backup;
 
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.deletion.ProtectedFiles;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
@@ -37,10 +38,10 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
     static final String EXTERNAL_DIRECTORY = "external-files";
 
     /** @param problems each names a file that is missing or damaged, in a text that is the same for every version */
-    record Result(Set<Path> copies, Set<String> problems) {}
+    record Result(Set<Path> copies, Set<String> problems, Set<String> listRoots) {}
 
     Result copyRelation(Pointer pointer) {
-        Result result = new Result(new HashSet<>(), new HashSet<>());
+        Result result = new Result(new HashSet<>(), new HashSet<>(), new HashSet<>());
         String location = pointer.metadataLocation();
         FileIO io = new StorageFileIo(storage);
         warehouse.checkNotCopied(location, io);
@@ -61,6 +62,7 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
         TableFiles files =
                 TableFiles.list(table, io, (_, read) -> findProblem(read).ifPresent(problems::add));
         result.problems().addAll(problems);
+        result.listRoots().addAll(ProtectedFiles.listEarlierRoots(table));
         Stream.of(files.snapshotFiles(), files.manifests(), files.contentFiles())
                 .forEach(locations -> copyFiles(locations, result.copies(), result.problems()::add));
         // No snapshot needs an earlier metadata file, and other engines may delete it.

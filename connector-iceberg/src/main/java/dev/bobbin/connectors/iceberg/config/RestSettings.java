@@ -125,7 +125,7 @@ final class RestSettings {
         String root = garbage.store().getWarehouse().root();
         PendingRequests pendingRequests = createPendingRequests(garbage.storage(), root);
         MetadataDeletion metadataDeletion = new MetadataDeletion(
-                locations -> root != null && new ProtectedFiles(garbage.storage(), root).containsAny(locations));
+                (table, locations) -> ProtectedFiles.containsAny(garbage.storage(), root, table, locations));
         return () -> new RestMetastore(
                 config.name(),
                 access,

@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
+import dev.bobbin.connectors.iceberg.metastore.RegisteredVersions;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.FileStream;
@@ -19,7 +20,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -57,15 +60,27 @@ public record ProtectedFiles(FileStorage storage, String root) {
 
     /** Returns the locations of the lists themselves. */
     public List<String> listFiles() {
-        return storage.listAllFiles(getDirectory()).keySet().stream()
+        return Listings.listIfPermitted(storage, getDirectory()).keySet().stream()
                 .filter(location -> location.endsWith(SUFFIX))
                 .toList();
     }
 
-    public boolean containsAny(List<String> locations) {
+    /** Returns the locations that the catalog of {@code table} may have had when it wrote the table's lists. */
+    public static List<String> listEarlierRoots(TableMetadata table) {
+        return Stream.concat(
+                        Stream.ofNullable(table.properties().get(RegisteredVersions.LIST_ROOT_PROPERTY)),
+                        IcebergLocations.listAncestors(table.location()).stream())
+                .toList();
+    }
+
+    /** Returns whether a list in {@code root}, or in an earlier location of the catalog of {@code table}, has one of {@code locations}. */
+    public static boolean containsAny(
+            FileStorage storage, @Nullable String root, TableMetadata table, List<String> locations) {
         Set<String> normalized = Set.copyOf(Lists.transform(locations, IcebergLocations::normalize));
-        return listFiles().stream()
-                .flatMap(list -> readList(list).stream())
+        return Stream.concat(Stream.ofNullable(root), listEarlierRoots(table).stream())
+                .distinct()
+                .map(directory -> new ProtectedFiles(storage, directory))
+                .flatMap(lists -> lists.listFiles().stream().flatMap(list -> lists.readList(list).stream()))
                 .anyMatch(file -> normalized.contains(IcebergLocations.normalize(file)));
     }
 

@@ -5,7 +5,7 @@ import static org.apache.iceberg.TableProperties.METADATA_DELETE_AFTER_COMMIT_EN
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableMetadata;
@@ -14,9 +14,9 @@ import org.apache.iceberg.TableMetadata;
  * Suspends {@code write.metadata.delete-after-commit.enabled}, with which a REST server deletes each file that leaves the metadata log,
  * while such a file is needed: by the catalog from which the table was registered, or to restore the references that an expiry removes.
  *
- * @param hasProtectedFile tests whether any of some locations belongs to a registered or unregistered table
+ * @param hasProtectedFile tests whether any of a table's locations belongs to a registered or unregistered table
  */
-public record MetadataDeletion(Predicate<List<String>> hasProtectedFile) {
+public record MetadataDeletion(BiPredicate<TableMetadata, List<String>> hasProtectedFile) {
     /** Exists during a suspension. Its value is the key of the expiry that needs it, or {@link #NO_EXPIRY}. */
     private static final String SUSPENSION_PROPERTY = "bobbin.suspended-metadata-deletion";
 
@@ -49,7 +49,7 @@ public record MetadataDeletion(Predicate<List<String>> hasProtectedFile) {
         String expiryKey = updated.changes().stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance)
                 ? key
                 : suspension == null ? NO_EXPIRY : suspension;
-        if (!expiryKey.equals(NO_EXPIRY) || hasProtectedFile.test(listMetadataFiles(base))) {
+        if (!expiryKey.equals(NO_EXPIRY) || hasProtectedFile.test(base, listMetadataFiles(base))) {
             return TableMetadata.buildFrom(updated)
                     .setProperties(Map.of(
                             METADATA_DELETE_AFTER_COMMIT_ENABLED, SUSPENDED_VALUE, SUSPENSION_PROPERTY, expiryKey))

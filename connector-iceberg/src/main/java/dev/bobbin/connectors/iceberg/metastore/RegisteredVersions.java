@@ -19,7 +19,7 @@ public final class RegisteredVersions {
     /** As the value of {@code gc.enabled}, it is false for all but the releases that honor the lists. */
     public static final String GC_ENABLED_VALUE = "registered";
 
-    private static final String LIST_ROOT_PROPERTY = "bobbin.registered-in";
+    public static final String LIST_ROOT_PROPERTY = "bobbin.registered-in";
     private static final String DIRECTORY_NAME = ".bobbin-registered";
 
     private RegisteredVersions() {}

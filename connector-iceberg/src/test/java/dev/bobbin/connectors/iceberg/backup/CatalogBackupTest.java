@@ -239,6 +239,17 @@ class CatalogBackupTest {
     }
 
     @Test
+    void copiesTheListsOfAnEarlierLocation(@TempDir Path newLocation) throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no database");
+        lake.execute(lake.prepareCall("unregister_table", "t", Map.of()));
+        properties = Map.of("type", type, "location", newLocation.toString(), "uri", properties.get("uri"));
+        var _ = copyWhile();
+
+        assertThat(Lakehouse.listFiles(target, ".json"))
+                .anyMatch(file -> file.toString().contains("/.protected/"));
+    }
+
+    @Test
     void aCommitThatTheBackupHasIsNotRepeatedAfterARestore() throws Exception {
         Write insert = lake.prepareInsert("t", createRows(3));
         CommitResult result = lake.commit(insert, Lakehouse.LEADER);

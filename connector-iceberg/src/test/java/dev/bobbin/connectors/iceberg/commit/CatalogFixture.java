@@ -244,7 +244,7 @@ abstract class CatalogFixture {
                                 warehouse + "/" + PendingRequests.DIRECTORY_NAME + "/lake",
                                 "rest.request-location"),
                         recorder::prepareDrop,
-                        new MetadataDeletion(_ -> false));
+                        new MetadataDeletion((_, _) -> false));
         };
     }
 

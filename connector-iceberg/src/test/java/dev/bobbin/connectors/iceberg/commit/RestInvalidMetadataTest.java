@@ -72,7 +72,7 @@ class RestInvalidMetadataTest extends CatalogFixture {
                 new StorageFileIo(new LocalStorage()),
                 new PendingRequests(new LocalStorage(), null, "rest.request-location"),
                 (_, _, _) -> {},
-                new MetadataDeletion(_ -> false));
+                new MetadataDeletion((_, _) -> false));
         QualifiedName name = new QualifiedName("s", "t");
         serveMetadata("{", Duration.ofSeconds(4));
         assertThatThrownBy(() -> metastore.findTable(name)).isInstanceOf(InvalidMetadataException.class);
