@@ -113,12 +113,15 @@ public class FilesCatalog implements DirectoryCatalog {
         for (String schema : Iterables.filter(listSchemaDirectories(), name -> !FileStorage.isHidden(name))) {
             for (String table : storage.listDirectories(root + "/" + schema)) {
                 String directory = root + "/" + schema + "/" + table;
-                if (!FileStorage.isHidden(table)
-                        && !TransactionalFormats.isMarkerDirectory(table)
-                        && includesDirectory.test(directory)
-                        && storage.listDirectories(directory).stream()
-                                .noneMatch(TransactionalFormats::isMarkerDirectory)) {
-                    tables.put(directory, (schema + "." + table).toLowerCase(Locale.ROOT));
+                if (FileStorage.isHidden(table) || TransactionalFormats.isMarkerDirectory(table)) {
+                    continue;
+                }
+                for (String used : LinkedDirectories.listDirectories(directory)) {
+                    if (includesDirectory.test(used)
+                            && storage.listDirectories(directory).stream()
+                                    .noneMatch(TransactionalFormats::isMarkerDirectory)) {
+                        tables.put(used, (schema + "." + table).toLowerCase(Locale.ROOT));
+                    }
                 }
             }
         }

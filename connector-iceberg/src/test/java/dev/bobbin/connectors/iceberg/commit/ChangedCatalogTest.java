@@ -11,6 +11,7 @@ import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,6 +91,18 @@ class ChangedCatalogTest extends CatalogFixture {
         later.purgeGarbage("t");
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(isOwned ? 1 : 5);
         assertThat(Lakehouse.listFiles(warehouse, ".garbage")).hasSize(isOwned ? 0 : 2);
+    }
+
+    /** The new location is inside the claimed one, so no claim links the two. */
+    @Test
+    @ExpectedFailure("changed-location-unprotects-registered-files")
+    void aLocationThatNeedsNoClaimFindsTheEarlierRecords() throws IOException {
+        lake.execute(lake.prepareDrop("t"));
+        properties.put(
+                "location", Files.createDirectory(warehouse.resolve("later")).toString());
+
+        assertThat(Lakehouse.connectCluster(Lakehouse.OWNER, properties).listGarbage())
+                .hasSize(1);
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -144,10 +145,16 @@ class IncompleteEvidenceTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
-    @Test
-    void garbageWaitsWhileATableOfAFilesCatalogReadsItsDirectory() throws IOException {
-        Path table = Files.createDirectories(root.resolve("files/raw")).resolve("orders");
-        Files.createSymbolicLink(table, Path.of(getMetadata("t").location(), "data"));
+    @ParameterizedTest
+    @ValueSource(strings = {"orders", "orders/day=1", "orders/day=1/a.parquet"})
+    void garbageWaitsWhileATableOfAFilesCatalogReadsItsDirectory(String link) throws IOException {
+        Path table = root.resolve("files/raw").resolve(link);
+        Files.createDirectories(table.getParent());
+        Files.createSymbolicLink(
+                table,
+                link.endsWith(".parquet")
+                        ? Lakehouse.listFiles(warehouse, ".parquet").getFirst()
+                        : Path.of(getMetadata("t").location(), "data"));
         peerProperties.putAll(
                 Map.of("type", "files", "location", root.resolve("files").toString()));
         connectCatalogs();
@@ -252,6 +259,19 @@ class IncompleteEvidenceTest extends CatalogFixture {
                 peer.prepareCall("add_files", "importer", Map.of("location", file.toString(), "format", "PARQUET")));
 
         assertThat(peer.readRows("importer")).hasSize(2);
+    }
+
+    /** The write stands for a checkpoint whose cluster was emptied. */
+    @Test
+    @ExpectedFailure("erasure-misses-checkpoint-files")
+    void anErasureDeletesTheFilesOfAWriteThatNoClusterKnows() throws IOException {
+        var _ = first.prepareInsert("t", createRows(4, 5));
+        first.execute(first.prepareDelete("t", Expression.TRUE));
+        first.execute(prepareFullExpiry("t"));
+
+        first.purgeGarbage("t");
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
     private void assertPurgeWaits(String expectedReason) {
