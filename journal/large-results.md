@@ -13,6 +13,8 @@ only, so a page costs no log entry, and a failover only delays a release. They a
 On a spool of 240 MB, extracts of 46 MB through JDBC failed from the third on. Now five of five succeed, with inline and with spooled
 segments.
 
+That release broke the promise that a token can be fetched again, and was [removed](bugs/read-pages-freed-early.md). An extract now waits.
+
 ## Encodings
 
 Figures are from four cores of a busy machine. The builds took turns. Each cell has the median and range in seconds: of four runs from

@@ -53,11 +53,8 @@ public interface QueryService {
     /** Like {@link #readPage}, but returns the location of a page that is in the spool. */
     CompletableFuture<SavedPartition> locatePage(QueryId queryId, long pageIndex);
 
-    /**
-     * Notes that a client has received the pages {@code [startIndex, endIndex)}. Those of a sole reader may then be freed while space is short.
-     * Returns whether this leader now knows that of every page.
-     */
-    CompletableFuture<Boolean> acknowledgePages(QueryId queryId, long readerId, long startIndex, long endIndex);
+    /** Logs that a client has downloaded the page as a spooled segment. Its reader is closed once that holds for every page. */
+    CompletableFuture<Void> acknowledgePage(QueryId queryId, long readerId, long pageIndex);
 
     /** Counts as a client request, which postpones the query's abandonment or expiry. Completes once a failover cannot undo that. */
     CompletableFuture<Void> touch(QueryId queryId);

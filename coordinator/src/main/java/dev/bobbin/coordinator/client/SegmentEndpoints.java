@@ -9,7 +9,6 @@ import dev.bobbin.coordinator.api.QueryStatus;
 import dev.bobbin.coordinator.client.PagePrefetcher.EncodedPage;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
-import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.result.SegmentEncoding;
 import dev.bobbin.core.result.StoredPage;
 import dev.bobbin.http.HttpCall;
@@ -114,11 +113,8 @@ record SegmentEndpoints(QueryService service, PagePrefetcher pages, ResponseBudg
 
     HttpReply acknowledgeSegment(HttpCall call) throws InterruptedException {
         Request request = authorizeRequest(call);
-        QueryId queryId = request.status().queryId();
-        if (ServiceCalls.await(
-                service.acknowledgePages(queryId, request.readerId(), request.pageIndex(), request.pageIndex() + 1))) {
-            ServiceCalls.await(service.closeReader(queryId, request.readerId(), true));
-        }
+        ServiceCalls.await(
+                service.acknowledgePage(request.status().queryId(), request.readerId(), request.pageIndex()));
         return HttpReply.ofStatus(HttpStatus.OK_200);
     }
 

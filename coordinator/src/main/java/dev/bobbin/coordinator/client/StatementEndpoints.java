@@ -295,12 +295,8 @@ final class StatementEndpoints {
         boolean large = result.spooledBytes() >= MIN_LARGE_RESULT_BYTES;
         Optional<SegmentOptions> options = SegmentOptions.findInUrl(call)
                 .filter(offered -> large || (offered.spooled() && result.spooledBytes() > 0));
-        if (large) {
-            if (options.isPresent() && options.get().spooled()) {
-                return Optional.of(
-                        listSegments(call, status, result, options.get().encoding()));
-            }
-            var _ = service.acknowledgePages(status.queryId(), getReaderId(call), 0, pageIndex);
+        if (large && options.isPresent() && options.get().spooled()) {
+            return Optional.of(listSegments(call, status, result, options.get().encoding()));
         }
         Optional<EncodedPage> page = Optional.empty();
         if (pageIndex < result.pageCount()) {

@@ -115,8 +115,8 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
-    public CompletableFuture<Boolean> acknowledgePages(QueryId queryId, long readerId, long startIndex, long endIndex) {
-        return callLeader(requests -> requests.acknowledgePages(queryId, readerId, startIndex, endIndex));
+    public CompletableFuture<Void> acknowledgePage(QueryId queryId, long readerId, long pageIndex) {
+        return callLeader(requests -> requests.acknowledgePage(queryId, readerId, pageIndex));
     }
 
     @Override

@@ -380,9 +380,8 @@ public final class ClusterState {
             case ChangeCleanedUp(QueryId queryId) -> findQuery(queryId).ifPresent(Query::completeCleanUp);
             case ResultReleased released ->
                 findQuery(released.queryId()).ifPresent(query -> query.releaseResult(released.reason(), effects));
-            case LogRecord.ResultPrefixReleased released ->
-                findQuery(released.queryId())
-                        .ifPresent(query -> query.releaseResultPrefix(released.taskCount(), effects));
+            case LogRecord.PageAcknowledged page ->
+                findQuery(page.queryId()).ifPresent(query -> query.acknowledgePage(page.readerId(), page.pageIndex()));
             case ResultMarkedEvictable(QueryId queryId) ->
                 findQuery(queryId).ifPresent(query -> query.markResultEvictable(effects));
             case ReaderOpened opened ->

@@ -103,8 +103,16 @@ public sealed interface LogRecord {
     /** Sets the part of {@code query.client-timeout} that has passed for the next leader. */
     record ClientIdle(QueryId queryId, long idleMillis) implements QueryRecord {}
 
-    /** The first step fits the memory quotas. A new leader reserves these sizes for it until it has planned the query again. */
-    record PlanAccepted(QueryId queryId, long statementBytes, long planBytes) implements QueryRecord {}
+    /**
+     * The first step fits the memory quotas. A new leader reserves these sizes for it until it has planned the query again.
+     *
+     * @param failedQueryId the query whose checkpoint takes the place of the first step, or null
+     */
+    record PlanAccepted(
+            QueryId queryId,
+            long statementBytes,
+            long planBytes,
+            @Nullable QueryId failedQueryId) implements QueryRecord {}
 
     /**
      * The next stages of a query. It applies only if it is the query's next step and was planned from the present winners.
@@ -159,9 +167,6 @@ public sealed interface LogRecord {
     /** Frees the spooled result of a finished query. A request for a page then fails with {@code reason}. */
     record ResultReleased(QueryId queryId, Failure reason) implements QueryRecord {}
 
-    /** Frees the output of the first {@code taskCount} tasks of a result, whose pages its client has received. */
-    record ResultPrefixReleased(QueryId queryId, int taskCount) implements QueryRecord {}
-
     /** The result no longer counts against a quota, and is freed as soon as spool space is short. */
     record ResultMarkedEvictable(QueryId queryId) implements QueryRecord {}
 
@@ -170,6 +175,9 @@ public sealed interface LogRecord {
 
     /** @param fullyRead whether the client was sent the successful end of the result */
     record ReaderClosed(QueryId queryId, long readerId, boolean fullyRead) implements QueryRecord {}
+
+    /** A client has downloaded a spooled segment. The last missing one closes its reader. */
+    record PageAcknowledged(QueryId queryId, long readerId, int pageIndex) implements QueryRecord {}
 
     /** Drops the stage descriptions and the attempts of an ended query. Its result stays. */
     record HistoryDropped(QueryId queryId) implements QueryRecord {}

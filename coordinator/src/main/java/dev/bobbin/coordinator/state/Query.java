@@ -463,6 +463,13 @@ public final class Query {
         delivery = delivery.withReaderClosed(readerId, fullyRead);
     }
 
+    void acknowledgePage(long readerId, int pageIndex) {
+        QueryResult result = outcome == null ? null : outcome.result();
+        if (result != null) {
+            delivery = delivery.withPageAcknowledged(readerId, pageIndex, result.pageCount());
+        }
+    }
+
     void releaseResult(Failure reason, EntryEffects effects) {
         releaseCheckpoint("it was killed", effects);
         if (hasEnded()) {
@@ -473,19 +480,6 @@ public final class Query {
             stages.getLast().release(effects);
             effects.queries().add(this);
         }
-    }
-
-    /** Returns whether no client but the submitter reads the result or is expected to. */
-    public boolean hasSingleReader() {
-        return !isDetached()
-                && delivery.readerIds().stream().allMatch(readerId -> readerId == Delivery.SUBMITTER_READER_ID);
-    }
-
-    void releaseResultPrefix(int taskCount, EntryEffects effects) {
-        if (hasEnded() && hasSingleReader() && stages.getLast().isNeeded()) {
-            stages.getLast().releaseFirstTasks(taskCount);
-        }
-        effects.queries().add(this);
     }
 
     public boolean isResultEvictable() {
@@ -779,6 +773,7 @@ public final class Query {
         }
         completeResumption();
         start(epochMillis);
+        acceptedPlan = null;
         admittedEpochMillis = epochMillis;
         execution = Execution.createOwned(
                 failed.getExecutionId(),

@@ -216,12 +216,6 @@ public final class StageState {
         }
     }
 
-    void releaseFirstTasks(int count) {
-        for (int taskIndex = 0; taskIndex < count; taskIndex++) {
-            setTask(taskIndex, tasks.get(taskIndex).withoutObject());
-        }
-    }
-
     void resetLossCounts() {
         updateTasks(Task::withoutLosses);
     }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The bounds on what coordinators keep for a user, and that one user at a bound stops no other. */
 class CoordinatorMemoryTest {
@@ -211,6 +212,53 @@ class CoordinatorMemoryTest {
         cluster.events.runFor(30_000);
 
         assertThat(queued.failure).isNull();
+    }
+
+    @Test
+    void acceptedPlanThatHasGrownByAFailoverWaitsForRunningQueries(@TempDir Path directory) throws IOException {
+        options.properties.put("query.plan-memory", "256kB");
+        options.setResourceGroups(directory, "[{'name': 'default', 'maxRunningQueries': 1}]");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.submit(QuerySpec.createChain(1, 115, 5000), createSession("etl"));
+        cluster.events.runFor(3000);
+        SimulatedClient queued = cluster.submit(QuerySpec.createChain(1, 36, 10), createSession("user"));
+        cluster.events.runFor(3000);
+        assertThat(cluster.clients).noneMatch(SimulatedClient::isDone);
+
+        cluster.options.taskInputsBytes = 2400;
+        cluster.log.getLeader().crash(true);
+        cluster.runUntilDone(queued);
+
+        assertThat(queued.failure).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queuedResumeKeepsItsCheckpointWhilePlansFillTheQuota(boolean failover, @TempDir Path directory)
+            throws IOException {
+        options.properties.put("query.plan-memory", "256kB");
+        options.setResourceGroups(directory, "[{'name': 'default', 'maxRunningQueries': 1}]");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient failed = cluster.submit(
+                QuerySpec.createChain(1, 115, 5000),
+                createSession("user").withProperties(Map.of("query_max_run_time", "16s")));
+        cluster.runUntilDone(failed);
+        cluster.submit(QuerySpec.createChain(1, 1, 60_000), createSession("etl"));
+        cluster.events.runFor(1000);
+        SimulatedClient resumed = cluster.resume(failed, createSession("user"));
+        cluster.events.runFor(1000);
+        for (int index = 0; index < 40; index++) {
+            cluster.submit(QuerySpec.createChain(1, 4, 10), createSession("analyst" + index));
+        }
+        cluster.events.runFor(3000);
+        if (failover) {
+            cluster.options.minPlanningMillis = 2000;
+            cluster.log.getLeader().crash(true);
+        }
+
+        cluster.runUntilDone(resumed);
+
+        assertThat(resumed.failure).isNull();
     }
 
     @Test

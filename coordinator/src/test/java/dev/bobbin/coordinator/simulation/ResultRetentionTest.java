@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.scheduler.leader.PageLocation;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
+import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,12 +56,7 @@ class ResultRetentionTest {
     @CsvSource({", false", "maxSpoolSize, false", "maxSpoolSizePerUser, true"})
     void idleResultKeepsItsPagesAtAQuotaWhileTheSpoolHasRoom(String groupProperty, boolean reserving)
             throws IOException {
-        if (groupProperty == null) {
-            options.properties.put("query.max-result-fraction", "0.2");
-        } else {
-            options.setResourceGroups(directory, "[{'name': 'default', '%s': '60MB'}]".formatted(groupProperty));
-        }
-        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedCluster cluster = startWithQuota(groupProperty);
         SimulatedClient first = createResult(cluster, "user", 50, false);
         cluster.events.runFor(121_000);
 
@@ -114,51 +109,89 @@ class ResultRetentionTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void receivedPagesMakeRoomInTheQuota(boolean whole) {
-        options.properties.put("query.max-result-fraction", "0.2");
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        SimulatedClient first = createResult(cluster, "user", 50, true);
-        long pageCount = first.status.result().pageCount();
-        var _ = cluster.getLeaderRequests().acknowledgePages(first.queryId, 0, 0, whole ? pageCount : pageCount - 1);
-        cluster.events.runFor(2000);
+    @CsvSource({", false", ", true", "maxSpoolSize, false", "maxSpoolSizePerUser, true"})
+    void nextResultWaitsUntilAReadResultLeavesTheQuota(String groupProperty, boolean failover) throws IOException {
+        SimulatedCluster cluster = startWithQuota(groupProperty);
+        SimulatedClient first = createResult(cluster, "user", 50, false);
+        acknowledgePages(cluster, first, 0, first.status.result().pageCount());
+        if (failover) {
+            cluster.log.getLeader().crash(true);
+        }
+
+        SimulatedClient second = createResult(cluster, "user", 50, false);
+
+        assertThat(second.failure).isNull();
+        assertThat(second.endMillis - first.endMillis).isBetween(119_000L, 135_000L);
         assertThat(findPageErrorName(cluster, first)).isEmpty();
+    }
 
-        assertThat(createResult(cluster, "user", 50, true).failure).isNull();
+    @ParameterizedTest
+    @CsvSource({"1, false", "25, false", "25, true"})
+    void waitForAQuotaEndsWhileAReadResultGetsRequests(int taskCount, boolean reserving) throws IOException {
+        SimulatedCluster cluster = startWithQuota(reserving ? "maxSpoolSize" : null);
+        SimulatedClient first = createResult(cluster, "user", 50, false);
+        StageSpec result = StageSpec.of(reserving ? 0 : 1, taskCount, reserving ? List.of() : List.of(0), 10)
+                .withOutputBytes(25 * MEGABYTE / taskCount);
+        SimulatedClient second = cluster.submit(
+                reserving ? QuerySpec.of(result) : QuerySpec.of(StageSpec.of(0, 1, List.of(), 10), result),
+                Session.of("user", null, null, 0));
 
-        assertThat(findPageErrorName(cluster, first).isEmpty()).isEqualTo(whole);
-        assertThat(cluster.getLeaderRequests().locatePage(first.queryId, pageCount - 1))
-                .isCompleted();
+        for (int index = 0; index < 16; index++) {
+            assertThat(findPageErrorName(cluster, first)).isEmpty();
+            assertThat(second.isDone()).isFalse();
+            cluster.events.runFor(9900);
+        }
+
+        assertThat(second.failure.name()).isEqualTo("EXCEEDED_SPOOL_LIMIT");
+        assertThat(cluster.startedAttempts).hasSizeLessThanOrEqualTo(26 + 1 + taskCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagesThatAClientHasReadPastStayWhenSpaceIsShort(boolean quota) throws IOException {
+        SimulatedCluster cluster = quota ? startWithQuota(null) : SimulatedCluster.start(options);
+        SimulatedClient first = createResult(cluster, "user", quota ? 50 : 260, true);
+        acknowledgePages(cluster, first, 0, first.status.result().pageCount() - 1);
+
+        SimulatedClient second = createResult(cluster, "user", 50, true);
+
+        assertThat(findPageErrorName(cluster, first)).isEmpty();
+        assertThat(second.failure.name()).isEqualTo(quota ? "EXCEEDED_SPOOL_LIMIT" : "SPOOL_CAPACITY_EXCEEDED");
     }
 
     @Test
-    @ExpectedFailure("failover-fails-query-on-read-results")
-    void aFailoverDoesNotDecideWhetherTheNextResultFitsTheQuota() {
-        options.properties.put("query.max-result-fraction", "0.2");
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        SimulatedClient first = createResult(cluster, "user", 50, true);
-        var _ = cluster.getLeaderRequests()
-                .acknowledgePages(first.queryId, 0, 0, first.status.result().pageCount());
-        cluster.events.runFor(2000);
-        cluster.log.getLeader().crash(true);
-
-        assertThat(createResult(cluster, "user", 50, true).failure).isNull();
-    }
-
-    @Test
-    @ExpectedFailure("failover-forgets-read-segments")
     void aResultIsReceivedIfItsPagesAreAcknowledgedToTwoLeaders() {
         SimulatedCluster cluster = SimulatedCluster.start(options);
         SimulatedClient client = createResult(cluster, "user", 50, true);
-        var _ = cluster.getLeaderRequests().acknowledgePages(client.queryId, 0, 0, 1);
-        cluster.events.runFor(2000);
+        acknowledgePages(cluster, client, 2, client.status.result().pageCount());
         cluster.log.getLeader().crash(true);
         cluster.events.runFor(10_000);
-        var isReceived = cluster.getLeaderRequests()
-                .acknowledgePages(client.queryId, 0, 1, client.status.result().pageCount());
-        cluster.events.runFor(2000);
+        Query query = cluster.checker.state.findQuery(client.queryId).orElseThrow();
 
-        assertThat(isReceived).isCompletedWithValue(true);
+        acknowledgePages(cluster, client, 0, 1);
+        assertThat(query.getDelivery().fullyRead()).isFalse();
+        acknowledgePages(cluster, client, 1, 2);
+
+        assertThat(query.getDelivery().fullyRead()).isTrue();
+        assertThat(query.getDelivery().readerIds()).isEmpty();
+    }
+
+    /** Sets a quota of 60 MB: the property of the resource group, or {@code query.max-result-fraction} if it is null. */
+    private SimulatedCluster startWithQuota(String groupProperty) throws IOException {
+        if (groupProperty == null) {
+            options.properties.put("query.max-result-fraction", "0.2");
+        } else {
+            options.setResourceGroups(directory, "[{'name': 'default', '%s': '60MB'}]".formatted(groupProperty));
+        }
+        return SimulatedCluster.start(options);
+    }
+
+    private static void acknowledgePages(
+            SimulatedCluster cluster, SimulatedClient client, long startIndex, long endIndex) {
+        for (long pageIndex = startIndex; pageIndex < endIndex; pageIndex++) {
+            var _ = cluster.getLeaderRequests().acknowledgePage(client.queryId, 0, pageIndex);
+        }
+        cluster.events.runFor(1000);
     }
 
     @Test
@@ -350,7 +383,7 @@ class ResultRetentionTest {
     void resultsCountAgainstAQuotaAcrossAFailover(String property, boolean coversOtherUsers) throws IOException {
         options.setResourceGroups(directory, "[{'name': 'default', '%s': '50MB'}]".formatted(property));
         SimulatedCluster cluster = SimulatedCluster.start(options);
-        assertThat(createResult(cluster, "user", 30, false).failure).isNull();
+        assertThat(createResult(cluster, "user", 30, true).failure).isNull();
         cluster.log.getLeader().crash(true);
 
         SimulatedClient second = createResult(cluster, "user", 30, false);

@@ -51,6 +51,7 @@ public final class SegmentProxy implements Closeable {
     private static final Duration HOLD_TIME = Duration.ofSeconds(15);
 
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     /** After a failed read, as behind a firewall, the leader relays a cluster's segments for this long. */
@@ -182,11 +183,11 @@ public final class SegmentProxy implements Closeable {
         return new SpoolConnection(transport, new SpoolClient(transport));
     }
 
-    /** A lost acknowledgement only keeps the result for longer. The Python client waits 2 s for the reply. */
+    /** Clients do not repeat an acknowledgement, and a lost one keeps the result unread, so it is held through a failover. */
     private HttpReply acknowledgeSegment(HttpCall call) throws InterruptedException {
         return getOwner(call)
                 .getLeader()
-                .sendOnce(createRequest(call, ""), Deadline.after(READ_TIMEOUT))
+                .send(createRequest(call, ""), Deadline.after(ACKNOWLEDGEMENT_TIMEOUT))
                 .map(StatementProxy::relay)
                 .orElseGet(() -> HttpReply.ofStatus(HttpStatus.OK_200));
     }

@@ -229,8 +229,7 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Boolean> acknowledgePages(
-                QueryId queryId, long readerId, long startIndex, long endIndex) {
+        public CompletableFuture<Void> acknowledgePage(QueryId queryId, long readerId, long pageIndex) {
             throw new AssertionError("No scripted result is in the spool");
         }
 

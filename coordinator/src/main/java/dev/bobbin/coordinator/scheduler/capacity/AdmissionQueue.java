@@ -129,7 +129,8 @@ public final class AdmissionQueue {
         SpaceWait wait = spaceWaits.computeIfAbsent(
                 run, _ -> new SpaceWait(new LinkedHashSet<>(queries.getRunning()), nowMillis + timeoutMillis));
         wait.blockingQueries().removeIf(QueryRun::hasEnded);
-        long reclaimedBytes = deficit.errorCode() == CoordinatorErrorCode.EXCEEDED_SPOOL_LIMIT
+        boolean isQuota = deficit.errorCode() == CoordinatorErrorCode.EXCEEDED_SPOOL_LIMIT;
+        long reclaimedBytes = isQuota
                 ? endedQueries.reclaimQuota(deficit.owners(), deficit.missingBytes())
                 : endedQueries.releaseResults(deficit.missingBytes());
         double expectedBytes = reclaimedBytes
@@ -143,7 +144,10 @@ public final class AdmissionQueue {
                     new SpaceWait(
                             wait.blockingQueries(),
                             nowMillis + Math.max(timeoutMillis, SpoolCapacity.MAX_DELETION_MILLIS)));
-        } else if (nowMillis >= wait.deadlineMillis()) {
+        } else if (!(isQuota
+                        && quotas.mayWaitForResults(
+                                run, deficit.owners(), deficit.missingBytes() - (long) expectedBytes))
+                && nowMillis >= wait.deadlineMillis()) {
             context.failQuery(
                     run.getId(), deficit.errorCode(), "The spool has no room for the query: " + deficit.description());
         }

@@ -59,10 +59,17 @@ public final class Checkpoints {
                 releaseCheckpoint(query, CoordinatorConfig.RESUME_RETENTION.name() + " has passed");
             }
         }
-        while (queries.size() > MAX_CHECKPOINT_COUNT
-                || queries.stream().mapToLong(HeapSizes::estimateExecution).sum()
-                        > Math.max(0, quota.getFreePlanBytes())) {
-            releaseCheapest("other queries needed the coordinator's memory");
+        List<Query> unreserved = listCheapestFirst().stream()
+                .filter(query -> !quota.isCheckpointReserved(query))
+                .toList();
+        long excessBytes =
+                unreserved.stream().mapToLong(HeapSizes::estimateExecution).sum()
+                        - Math.max(0, quota.getFreePlanBytes());
+        for (Query query : unreserved) {
+            if (queries.size() > MAX_CHECKPOINT_COUNT || excessBytes > 0) {
+                excessBytes -= HeapSizes.estimateExecution(query);
+                releaseCheckpoint(query, "other queries needed the coordinator's memory");
+            }
         }
     }
 
@@ -85,10 +92,6 @@ public final class Checkpoints {
             }
         }
         return freedBytes;
-    }
-
-    private void releaseCheapest(String reason) {
-        releaseCheckpoint(listCheapestFirst().getFirst(), reason);
     }
 
     private List<Query> listCheapestFirst() {

@@ -1,9 +1,6 @@
 package dev.bobbin.coordinator.scheduler.capacity;
 
-import com.google.common.collect.HashBasedTable;
-import com.google.common.collect.Table;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
-import dev.bobbin.coordinator.api.QueryResult;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
 import dev.bobbin.coordinator.scheduler.term.GatewayOutages;
@@ -14,21 +11,16 @@ import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.QueryExpired;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.coordinator.state.LogRecord.ResultMarkedEvictable;
-import dev.bobbin.coordinator.state.LogRecord.ResultPrefixReleased;
 import dev.bobbin.coordinator.state.LogRecord.ResultReleased;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
-import dev.bobbin.coordinator.state.Task;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
-import dev.bobbin.spool.SavedObject;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
@@ -41,7 +33,7 @@ public final class EndedQueries {
     static final long UNREAD_RESULT_IDLE_MILLIS = 5 * 60_000;
 
     /** The idle timeout of a result whose last page has been sent. */
-    private static final long READ_RESULT_IDLE_MILLIS = 2 * 60_000;
+    static final long READ_RESULT_IDLE_MILLIS = 2 * 60_000;
 
     /**
      * @param resultBytes both replicas of the spooled result, or 0 once its release or its marking as evictable has been proposed
@@ -59,9 +51,6 @@ public final class EndedQueries {
 
     /** The sizes of the results that count against no quota. */
     private final Map<QueryId, Long> evictableBytesByQuery = new LinkedHashMap<>();
-
-    /** The indexes of the pages that a client has received, by reader ID and query. */
-    private final Table<Long, QueryId, BitSet> acknowledgedPages = HashBasedTable.create();
 
     public EndedQueries(LeaderContext context, SpoolManager spool) {
         this.context = context;
@@ -81,25 +70,6 @@ public final class EndedQueries {
         } else {
             evictableBytesByQuery.remove(query.getId());
         }
-    }
-
-    /** Returns whether the reader has now received every page. */
-    public boolean acknowledgePages(QueryId queryId, long readerId, long startIndex, long endIndex) {
-        Retention retention = retentions.get(queryId);
-        QueryResult result = retention == null
-                ? null
-                : Objects.requireNonNull(retention.query().getOutcome()).result();
-        if (result == null
-                || !Objects.requireNonNull(retention)
-                        .query()
-                        .getDelivery()
-                        .readerIds()
-                        .contains(readerId)) {
-            return false;
-        }
-        BitSet pages = acknowledgedPages.row(readerId).computeIfAbsent(queryId, _ -> new BitSet());
-        pages.set(Math.toIntExact(startIndex), Math.toIntExact(endIndex));
-        return pages.nextClearBit(0) >= result.pageCount();
     }
 
     public void recordRequest(QueryId queryId) {
@@ -199,15 +169,25 @@ public final class EndedQueries {
                 .sum();
     }
 
-    /** Takes idle results of the owners out of their quotas, up to {@code neededBytes}, and then received ones. Returns their size. */
-    long reclaimQuota(Predicate<QueryOwner> owners, long neededBytes) {
-        return logUnneededResults(owners, neededBytes, ResultMarkedEvictable::new);
+    /** Returns the size of the owners' results that were read to the end, and so become idle within {@code READ_RESULT_IDLE_MILLIS}. */
+    long sumReadResultBytes(Predicate<QueryOwner> owners) {
+        return retentions.values().stream()
+                .filter(retention -> retention.resultBytes() > 0
+                        && retention.query().getDelivery().fullyRead()
+                        && owners.test(QueryOwner.of(retention.query())))
+                .mapToLong(Retention::resultBytes)
+                .sum();
     }
 
-    /** Frees the evictable results, and then idle and received ones up to {@code neededBytes}. Returns the bytes freed. */
+    /** Takes idle results of the owners out of their quotas, up to {@code neededBytes}, and returns their size. Their pages stay. */
+    long reclaimQuota(Predicate<QueryOwner> owners, long neededBytes) {
+        return logIdleResults(owners, neededBytes, ResultMarkedEvictable::new);
+    }
+
+    /** Frees the evictable results, and then idle ones up to {@code neededBytes}. Returns the bytes freed. */
     long releaseResults(long neededBytes) {
         long freedBytes = releaseEvictableResults();
-        return freedBytes + logUnneededResults(_ -> true, neededBytes - freedBytes, EndedQueries::createEviction);
+        return freedBytes + logIdleResults(_ -> true, neededBytes - freedBytes, EndedQueries::createEviction);
     }
 
     /** Later requests do not protect these results, or their user could evade the quota. Returns the bytes freed. */
@@ -222,52 +202,6 @@ public final class EndedQueries {
 
     boolean hasEvictableResults() {
         return !evictableBytesByQuery.isEmpty();
-    }
-
-    /** Like {@link #logIdleResults}, and continues with the results that their only client has received, in whole or in part. */
-    private long logUnneededResults(
-            Predicate<QueryOwner> owners, long neededBytes, Function<QueryId, LogRecord> recordFactory) {
-        long totalBytes = logIdleResults(owners, neededBytes, recordFactory);
-        for (Map.Entry<QueryId, BitSet> entry :
-                acknowledgedPages.row(Delivery.SUBMITTER_READER_ID).entrySet()) {
-            Retention retention = Objects.requireNonNull(retentions.get(entry.getKey()));
-            if (totalBytes < neededBytes
-                    && retention.query().hasSingleReader()
-                    && owners.test(QueryOwner.of(retention.query()))) {
-                totalBytes += logReceivedPages(retention, entry.getValue().nextClearBit(0), recordFactory);
-            }
-        }
-        return totalBytes;
-    }
-
-    /** Frees the objects within the first {@code pageCount} pages, or appends the record if those are all. Returns their size. */
-    private long logReceivedPages(Retention retention, long pageCount, Function<QueryId, LogRecord> recordFactory) {
-        if (retention.resultBytes() == 0) {
-            return 0;
-        }
-        Query query = retention.query();
-        int taskCount = 0;
-        long endIndex = 0;
-        long keptBytes = 0;
-        for (Task task : query.getStages().getLast().getTasks()) {
-            SavedObject output = Objects.requireNonNull(task.firstOutput());
-            endIndex += output.partitionCount();
-            if (endIndex <= pageCount) {
-                taskCount++;
-            } else {
-                keptBytes += ClusterState.REPLICA_COUNT * output.sizeBytes();
-            }
-        }
-        if (keptBytes >= retention.resultBytes()) {
-            return 0;
-        }
-        context.getLog()
-                .append(
-                        keptBytes == 0
-                                ? recordFactory.apply(query.getId())
-                                : new ResultPrefixReleased(query.getId(), taskCount));
-        setResultBytes(query, keptBytes);
-        return retention.resultBytes() - keptBytes;
     }
 
     /** Appends a record for idle results of the owners, the longest idle first, up to {@code neededBytes}. Returns their size. */
@@ -294,7 +228,7 @@ public final class EndedQueries {
                 queryId,
                 Failure.of(
                         CoordinatorErrorCode.RESULT_EVICTED,
-                        "The result of query %s was freed after its client had received it, or after at least %d s without a request, because spool space was short"
+                        "The result of query %s was freed after at least %d s without a request, because spool space was short"
                                 .formatted(queryId, READ_RESULT_IDLE_MILLIS / 1000)));
     }
 
@@ -336,7 +270,6 @@ public final class EndedQueries {
     private void forgetQuery(Query query) {
         setResultBytes(query, 0);
         retentions.remove(query.getId());
-        acknowledgedPages.column(query.getId()).clear();
         evictableBytesByQuery.remove(query.getId());
         if (!query.getStages().isEmpty()) {
             spool.endExecution(query.getExecutionId());

@@ -3,7 +3,6 @@ package dev.bobbin.coordinator.scheduler.capacity;
 import static dev.bobbin.core.config.Units.formatSize;
 
 import dev.bobbin.coordinator.CoordinatorConfig;
-import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
@@ -17,9 +16,14 @@ import java.util.function.Predicate;
  * Limits each user's results to a fraction of the spool that the results of other users leave. A result stays for as long as its
  * client asks for it, so without a limit results could take the space of every running query.
  */
-record ResultQuota(LeaderContext context, LiveQueries queries, EndedQueries endedQueries, SpoolCapacity capacity) {
+record ResultQuota(
+        LeaderContext context,
+        LiveQueries queries,
+        EndedQueries endedQueries,
+        SpoolCapacity capacity,
+        QuotaWaits waits) {
     /**
-     * Fails the query if it writes its user's largest unfinished result, and the limit is exceeded even without idle results.
+     * Suspends or fails the query if it writes its user's largest unfinished result, and the limit is exceeded even without idle results.
      *
      * @param unloggedBytes both replicas of the query's outputs that are not in the log yet
      */
@@ -41,19 +45,18 @@ record ResultQuota(LeaderContext context, LiveQueries queries, EndedQueries ende
         long limitBytes = (long) (fraction * Math.max(0, capacity.estimateInstalledBytes() - foreignBytes));
         long retainedBytes = endedQueries.sumResultBytes(isUser);
         long excessBytes = ownBytes + otherBytes.getSum() + retainedBytes - limitBytes;
-        if (ownBytes > 0
-                && ownBytes >= otherBytes.getMax()
-                && excessBytes > 0
-                && endedQueries.reclaimQuota(isUser, excessBytes) < excessBytes) {
-            context.failQuery(
-                    run.getId(),
-                    CoordinatorErrorCode.EXCEEDED_SPOOL_LIMIT,
-                    "The result takes %s of the spool and the user's other results take %s, but %s allows %s. Free a result with kill_query, or write the rows to a table"
-                            .formatted(
-                                    formatSize(ownBytes),
-                                    formatSize(otherBytes.getSum() + retainedBytes),
-                                    CoordinatorConfig.MAX_RESULT_FRACTION.name(),
-                                    formatSize(limitBytes)));
+        if (ownBytes > 0 && ownBytes >= otherBytes.getMax()) {
+            waits.resolveExcess(
+                    run,
+                    isUser,
+                    excessBytes,
+                    () ->
+                            "The result takes %s of the spool and the user's other results take %s, but %s allows %s. Free a result with kill_query, or write the rows to a table"
+                                    .formatted(
+                                            formatSize(ownBytes),
+                                            formatSize(otherBytes.getSum() + retainedBytes),
+                                            CoordinatorConfig.MAX_RESULT_FRACTION.name(),
+                                            formatSize(limitBytes)));
         }
     }
 

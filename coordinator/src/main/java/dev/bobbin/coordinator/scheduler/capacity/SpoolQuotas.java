@@ -8,9 +8,13 @@ import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
+import dev.bobbin.coordinator.state.StageState;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,19 +36,35 @@ public final class SpoolQuotas {
     private final LiveQueries queries;
     private final EndedQueries endedQueries;
     private final SpoolCapacity capacity;
+    private final QuotaWaits waits;
     private final ResultQuota resultQuota;
+
+    /** Both replicas of the output that was dropped because it would have finished a suspended query. */
+    private final Map<QueryRun, Long> droppedBytesByRun = new HashMap<>();
 
     public SpoolQuotas(LeaderContext context, LiveQueries queries, EndedQueries endedQueries, SpoolCapacity capacity) {
         this.context = context;
         this.queries = queries;
         this.endedQueries = endedQueries;
         this.capacity = capacity;
-        resultQuota = new ResultQuota(context, queries, endedQueries, capacity);
+        waits = new QuotaWaits(context, endedQueries);
+        resultQuota = new ResultQuota(context, queries, endedQueries, capacity, waits);
     }
 
-    /** Fails the largest running query of each quota that is exceeded even without its idle results. */
+    /** Suspends or fails the largest running query of each quota that is exceeded even without its idle results. */
     public void enforceQuotas() {
-        List.copyOf(queries.getRunning()).forEach(run -> resultQuota.checkResult(run, 0));
+        for (QueryRun run : List.copyOf(queries.getRunning())) {
+            if (run.isWaitingFor(QueryRun.WaitCause.SPOOL_QUOTA)) {
+                run.stopWaiting(QueryRun.WaitCause.SPOOL_QUOTA);
+                context.requestPass();
+            }
+            Long droppedBytes = droppedBytesByRun.get(run);
+            if (droppedBytes == null) {
+                resultQuota.checkResult(run, 0);
+            } else {
+                checkQuery(run, droppedBytes);
+            }
+        }
         for (Quota quota : queries.getRunning().stream()
                 .flatMap(run -> listQuotas(run).stream())
                 .distinct()
@@ -53,6 +73,8 @@ public final class SpoolQuotas {
                     .max(Comparator.comparingLong(SpoolCapacity::getNeededBytes))
                     .ifPresent(largest -> enforceQuota(quota, largest, 0));
         }
+        droppedBytesByRun.keySet().removeIf(run -> run.hasEnded() || !run.isWaitingFor(QueryRun.WaitCause.SPOOL_QUOTA));
+        waits.removeEndedWaits();
         // Half of the spool admits any query, and suffices to repair the loss of one of three nodes.
         if (endedQueries.hasEvictableResults()
                 && capacity.isFull(capacity.getCapacityBytes() / 2 + capacity.getOutstandingBytes())) {
@@ -63,10 +85,26 @@ public final class SpoolQuotas {
     /**
      * Called before the last commit of a stage is proposed, since that may finish the query between two periodic checks.
      *
-     * @param proposedBytes one replica of the query's outputs that are not in the log yet
+     * @param proposedBytes one replica of the stage's other outputs that are not in the log yet
+     * @param lastBytes one replica of the last output
+     * @return false if the last output must be dropped, and computed again after the query's wait for a quota
      */
-    public void checkStageEnd(QueryRun run, long proposedBytes) {
-        long unloggedBytes = ClusterState.REPLICA_COUNT * proposedBytes;
+    public boolean checkStageEnd(QueryRun run, StageState stage, long proposedBytes, long lastBytes) {
+        run.stopWaiting(QueryRun.WaitCause.SPOOL_QUOTA);
+        checkQuery(run, ClusterState.REPLICA_COUNT * (proposedBytes + lastBytes));
+        if (!run.isWaitingFor(QueryRun.WaitCause.SPOOL_QUOTA) || !run.getState().isResultStage(stage)) {
+            return true;
+        }
+        droppedBytesByRun.put(run, ClusterState.REPLICA_COUNT * lastBytes);
+        return false;
+    }
+
+    /** Returns whether a queued query should wait for results of {@code owners} that were read to the end. */
+    boolean mayWaitForResults(QueryRun run, Predicate<QueryOwner> owners, long missingBytes) {
+        return waits.mayWait(run, owners, missingBytes);
+    }
+
+    private void checkQuery(QueryRun run, long unloggedBytes) {
         resultQuota.checkResult(run, unloggedBytes);
         long ownBytes = SpoolCapacity.getNeededBytes(run) + unloggedBytes;
         for (Quota quota : listQuotas(run)) {
@@ -94,15 +132,14 @@ public final class SpoolQuotas {
 
     private void enforceQuota(Quota quota, QueryRun victim, long unloggedBytes) {
         long excessBytes = getUsedBytes(quota) + unloggedBytes - quota.limitBytes();
-        if (excessBytes > 0 && endedQueries.reclaimQuota(quota::covers, excessBytes) < excessBytes) {
-            context.failQuery(
-                    victim.getId(),
-                    CoordinatorErrorCode.EXCEEDED_SPOOL_LIMIT,
-                    "The query holds %s in the spool, and %s"
-                            .formatted(
-                                    formatSize(SpoolCapacity.getNeededBytes(victim) + unloggedBytes),
-                                    describeUse(quota, unloggedBytes)));
-        }
+        waits.resolveExcess(
+                victim,
+                quota::covers,
+                excessBytes,
+                () -> "The query holds %s in the spool, and %s"
+                        .formatted(
+                                formatSize(SpoolCapacity.getNeededBytes(victim) + unloggedBytes),
+                                describeUse(quota, unloggedBytes)));
     }
 
     private String describeUse(Quota quota, long unloggedBytes) {

@@ -30,7 +30,6 @@ import dev.bobbin.coordinator.state.LogRecord.TombstonesAdded;
 import dev.bobbin.coordinator.state.Outcome;
 import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.coordinator.state.StageState;
-import dev.bobbin.coordinator.state.Task;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -45,7 +44,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -205,14 +203,6 @@ public final class ClientRequests {
                                 () -> response.completeExceptionally(new BobbinException(
                                         StandardErrorCode.NOT_FOUND,
                                         "Query %s has no page %d".formatted(queryId, pageIndex))));
-            } else if (location.get() instanceof PageLocation.InSpool spooled
-                    && context.getState()
-                            .findWinner(spooled.object().attemptId())
-                            .isEmpty()) {
-                response.completeExceptionally(new BobbinException(
-                        CoordinatorErrorCode.RESULT_EVICTED,
-                        "Page %d of query %s was freed after its client had received it, because spool space was short"
-                                .formatted(pageIndex, queryId)));
             } else if (location.get() instanceof PageLocation.InSpool(SavedObject object, int _, long _)
                     && object.replicas().isEmpty()) {
                 response.completeExceptionally(new BobbinException(
@@ -227,9 +217,8 @@ public final class ClientRequests {
         });
     }
 
-    public CompletableFuture<Boolean> acknowledgePages(QueryId queryId, long readerId, long startIndex, long endIndex) {
-        return CompletableFuture.completedFuture(
-                endedQueries.acknowledgePages(queryId, readerId, startIndex, endIndex));
+    public CompletableFuture<Void> acknowledgePage(QueryId queryId, long readerId, long pageIndex) {
+        return appendRecord(new LogRecord.PageAcknowledged(queryId, readerId, Math.toIntExact(pageIndex)));
     }
 
     /** Called when no replica of a result page could be read. */
@@ -436,14 +425,12 @@ public final class ClientRequests {
         StageState resultStage = query.getStages().getLast();
         long remaining = pageIndex;
         long rowOffset = 0;
-        for (Task task : resultStage.getTasks()) {
-            SavedObject output = Objects.requireNonNull(task.firstOutput());
-            if (remaining < output.partitionCount()) {
-                return Optional.of(new PageLocation.InSpool(
-                        Objects.requireNonNullElse(task.winner(), output), (int) remaining, rowOffset));
+        for (SavedObject winner : resultStage.getWinners()) {
+            if (remaining < winner.partitionCount()) {
+                return Optional.of(new PageLocation.InSpool(winner, (int) remaining, rowOffset));
             }
-            remaining -= output.partitionCount();
-            rowOffset += output.rowCount();
+            remaining -= winner.partitionCount();
+            rowOffset += winner.rowCount();
         }
         return Optional.empty();
     }

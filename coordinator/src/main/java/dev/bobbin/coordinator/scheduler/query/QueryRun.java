@@ -71,6 +71,7 @@ public final class QueryRun {
         RESUMPTION,
         ADMISSION,
         SPOOL_SPACE,
+        SPOOL_QUOTA,
         PROJECTED_SPOOL_SPACE,
         INPUT_REPLICA
     }

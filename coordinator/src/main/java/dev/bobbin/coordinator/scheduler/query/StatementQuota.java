@@ -39,6 +39,7 @@ public final class StatementQuota {
 
     private final long maxQueryPlanBytes;
     private final Map<QueryId, Charge> charges = new HashMap<>();
+    private final Map<QueryId, QueryId> failedQueryIdsByCaller = new HashMap<>();
     /** The ended queries whose changes and file lists stay until their clean-up. */
     private final Set<Query> queriesAwaitingCleanUp = new LinkedHashSet<>();
 
@@ -95,8 +96,22 @@ public final class StatementQuota {
         Optional<Failure> refusal = checkFirstStep(query, planBytes);
         if (refusal.isEmpty()) {
             setCharge(query.getRegistration(), new Charge(HeapSizes.estimateStatement(query), planBytes));
+            failedQueryIdsByCaller.put(query.getId(), failed.getId());
         }
         return refusal;
+    }
+
+    /** Returns whether the checkpoint of {@code failed} is charged to a query that waits to adopt it. */
+    public boolean isCheckpointReserved(Query failed) {
+        return failedQueryIdsByCaller.containsValue(failed.getId());
+    }
+
+    /** Returns whether an earlier leader accepted the query's first step, and its new one fits only once others have released memory. */
+    public boolean hasOutgrownReservation(Query query, LogRecord firstStep) {
+        long planBytes = HeapSizes.estimatePlanGrowth(firstStep);
+        return query.findAcceptedPlan().isPresent()
+                && planBytes <= maxQueryPlanBytes
+                && checkFirstStep(query, planBytes).isPresent();
     }
 
     public long getFreePlanBytes() {
@@ -110,6 +125,11 @@ public final class StatementQuota {
                 HeapSizes.estimateStatement(query) + reservation.statementBytes(),
                 HeapSizes.estimatePlan(query) + reservation.planBytes());
         setCharge(query.getRegistration(), charge);
+        failedQueryIdsByCaller.compute(
+                query.getId(),
+                (_, _) -> query.findAcceptedPlan()
+                        .map(LogRecord.PlanAccepted::failedQueryId)
+                        .orElse(null));
         if (query.needsCleanUp()) {
             queriesAwaitingCleanUp.add(query);
         } else {

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Has each statement planned off the scheduler thread, and acts on the plan after the client's first poll. */
 public final class StatementStarter {
+    private static final long REPLANNING_DELAY_MILLIS = 10_000;
+
     private final LeaderContext context;
     private final QueryPlanning planning;
     private final AdmissionQueue admissionQueue;
@@ -161,6 +163,9 @@ public final class StatementStarter {
         if (refusal.isPresent()) {
             return prepareEnd(run, new QueryFailed(run.getId(), refusal.get()));
         }
+        context.getLog()
+                .appendDeferred(new PlanAccepted(
+                        run.getId(), 0, HeapSizes.estimateExecution(failed.orElseThrow()), failedQueryId));
         long estimatedBytes =
                 Objects.requireNonNull(failed.orElseThrow().getAdmission()).reservedBytes();
         return () -> admissionQueue.add(
@@ -199,6 +204,8 @@ public final class StatementStarter {
             case QueryPlanning.Commit(PlannedChange change) ->
                 prepareEnd(run, new ChangePrepared(run.getId(), change, Query.digestWinners(List.of()), List.of()));
             case QueryPlanning.Kill kill -> () -> killQuery(run, kill);
+            case QueryPlanning.Run(StepPlanned firstStep)
+            when mustAwaitPlanMemory(run, firstStep) -> prepareReplanning(run);
             case QueryPlanning.Run(StepPlanned firstStep) ->
                 reserveRecord(
                         run,
@@ -217,6 +224,26 @@ public final class StatementStarter {
         };
     }
 
+    /** A failover must not fail a queued query whose new plan needs memory that running queries will release. */
+    private boolean mustAwaitPlanMemory(QueryRun run, StepPlanned firstStep) {
+        return quota.hasOutgrownReservation(run.getState(), firstStep)
+                && context.getState().getQueries().stream()
+                        .anyMatch(query -> !query.hasEnded() && query.getAdmission() != null);
+    }
+
+    private Runnable prepareReplanning(QueryRun run) {
+        planning.forgetQuery(run.getId());
+        return () -> {
+            run.startWaiting(QueryRun.WaitCause.ADMISSION, "query.plan-memory that running queries use");
+            context.schedule(run.getId(), REPLANNING_DELAY_MILLIS, () -> {
+                if (!run.hasEnded()) {
+                    run.enterPhase(QueryRun.Phase.REGISTERED);
+                    requestPlan(run);
+                }
+            });
+        };
+    }
+
     private Runnable prepareEnd(QueryRun run, LogRecord record) {
         return reserveRecord(run, record, () -> finishWith(run, record));
     }
@@ -230,7 +257,8 @@ public final class StatementStarter {
                         .appendDeferred(new PlanAccepted(
                                 run.getId(),
                                 HeapSizes.estimateStatementGrowth(record),
-                                HeapSizes.estimatePlanGrowth(record)));
+                                HeapSizes.estimatePlanGrowth(record),
+                                null));
             }
             return action;
         }

@@ -205,13 +205,15 @@ final class AttemptTracker {
         TaskRun task = attempt.getTask();
         StageRun stage = task.getStage();
         QueryRun run = stage.getQuery();
+        boolean stageComplete = stage.isCompleteWith(task);
+        if (stageComplete
+                && !quotas.checkStageEnd(run, stage.getState(), stage.getProposedBytes(), output.sizeBytes())) {
+            logEnd(attempt, AttemptState.CANCELED, statistics.withoutOperators(), null);
+            return;
+        }
         task.startCommit(output);
         stage.getInlineCopies().addCopy(attempt.getId().taskId().taskIndex(), result.inlineCopy());
         stage.getPartitionSizes().addSizes(attempt.getId(), result.partitionSizesBytes());
-        boolean stageComplete = stage.isComplete();
-        if (stageComplete) {
-            quotas.checkStageEnd(run, stage.getProposedBytes());
-        }
         stage.getPredictor().recordWinner(attempt, statistics);
         workers.recordSuccess(attempt.getWorker(), task.removeFailedWorkerIds());
         if (!result.hedged()) {

@@ -139,7 +139,17 @@ final class StageRun {
 
     /** Returns whether every task is saved or has a proposed commit. */
     boolean isComplete() {
-        int unsavedCount = state.getTaskCount() - state.getSavedTaskCount();
+        return hasProposedCommits(state.getTaskCount() - state.getSavedTaskCount());
+    }
+
+    /** Returns whether a commit of {@code task}, which has none proposed, would make the stage complete. */
+    boolean isCompleteWith(TaskRun task) {
+        return hasProposedCommits(state.getTaskCount()
+                - state.getSavedTaskCount()
+                - (task.getState().isSaved() ? 0 : 1));
+    }
+
+    private boolean hasProposedCommits(int unsavedCount) {
         return committingTasks.size() >= unsavedCount
                 && committingTasks.stream()
                                 .filter(task -> !task.getState().isSaved())
