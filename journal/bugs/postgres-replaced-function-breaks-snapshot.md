@@ -3,9 +3,11 @@
 - **Found by:** An independent tester of the fixes for PostgreSQL.
 - **Symptom:** Sums were 5 and 0 instead of 500 and 7.
 - **Cause:** PostgreSQL reads both from its current catalog, and [the check](postgres-attached-partition-breaks-snapshot.md) covered only relations.
-- **Fix:** It covers the labels of the columns' enums, and the functions that a view calls.
-- **Failed attempts:** None was run. Any change of `pg_proc` would restart long scans for unrelated deployments.
-- **Still open:** A function that only the body of another function calls is not covered.
-- **Cost:** A `GRANT` on such a function causes a retry.
-- **Test:** `PostgresCatalogIT.aChangeOfTheCatalogAfterTheSnapshotFailsOnlyThatAttempt`. `aChangeOfAnIndirectlyCalledFunctionFailsTheAttempt` is
-  expected to fail.
+- **Fix:** It covers the labels of the columns' enums. It also follows each changed or newly overloaded function back to the views and policies that may
+  call it, through `pg_depend` and the names in function bodies. A body with `EXECUTE`, or in another language than SQL and PL/pgSQL, may call any
+  function.
+- **Failed attempts:** The first fix saw only the functions that a view calls directly. Retrying after any change of `pg_proc` was rejected, since
+  unrelated deployments would restart long scans. The server compiled the recursive query for 0.7 s each time, until `jit` was turned off for it.
+- **Cost:** A `GRANT` on such a function causes a retry. Each check has three more round trips, and its new query took 10 ms.
+- **Test:** `PostgresCatalogIT.aChangeOfTheCatalogAfterTheSnapshotFailsOnlyThatAttempt`, `aChangeOfAnIndirectlyCalledFunctionFailsTheAttempt`,
+  `aChangeOfAFunctionThatTheFunctionOfAPolicyMayCallFailsTheAttempt` and `aChangeOfAnUnrelatedFunctionCausesNoRetry`.

@@ -50,8 +50,7 @@ record PostgresCatalog(String name, PostgresDatabase database, PostgresTypes typ
 
     @Override
     public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
-        return CombinedSource.openScan(
-                table, request, members -> new PostgresSnapshotReader(database.createScanSession(), types, members));
+        return CombinedSource.openScan(table, request, members -> new PostgresSnapshotReader(database, types, members));
     }
 
     @Override

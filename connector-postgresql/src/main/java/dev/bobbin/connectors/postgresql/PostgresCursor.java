@@ -23,22 +23,26 @@ final class PostgresCursor {
 
     private final Pushdown.Member member;
     private final List<PostgresValues.ValueReader> readers;
+    private final boolean hasFillers;
+    private final int maxFetchRowCount;
     private final ResultSet rows;
     private boolean isExhausted;
-    private long maxRowBytes = 1;
-    private long rowCount;
+    private long fetchedRowCount;
 
     /** The statement is closed at the end of its rows, or with {@code connection}. */
-    PostgresCursor(Connection connection, Pushdown.Member member) throws SQLException {
+    PostgresCursor(Connection connection, Pushdown.Member member, long fetchBytes) throws SQLException {
         this.member = member;
         readers = member.columns().stream()
                 .map(column -> PostgresValues.createReader(column.type()))
                 .toList();
+        PostgresFetchPlan plan = PostgresFetchPlan.create(PostgresQuery.create(member.table()), member.columns());
+        hasFillers = plan.hasFillers();
+        maxFetchRowCount = Math.clamp(fetchBytes / plan.rowBytes(), 1, 4 * Batch.TARGET_ROW_COUNT);
         Statement statement = connection.createStatement();
         statement.setEscapeProcessing(false);
-        statement.setFetchSize(FIRST_FETCH_ROW_COUNT);
+        statement.setFetchSize(Math.min(FIRST_FETCH_ROW_COUNT, maxFetchRowCount));
         statement.closeOnCompletion();
-        rows = statement.executeQuery(PostgresQuery.create(member.table()).formatSelect(member.columns()));
+        rows = statement.executeQuery(plan.sql());
     }
 
     /** Returns an empty batch at the end. */
@@ -50,29 +54,26 @@ final class PostgresCursor {
         for (long sizeBytes = 0;
                 count < Batch.TARGET_ROW_COUNT && sizeBytes < ColumnSource.TARGET_COLUMN_BYTES && advanceRow();
                 count++) {
-            long rowBytes = 0;
             for (int column = 0; column < builders.size(); column++) {
                 Value value = readValue(column);
                 builders.get(column).appendValue(value);
-                rowBytes += PostgresValues.estimateSizeBytes(value);
+                sizeBytes += PostgresValues.estimateSizeBytes(value);
             }
-            sizeBytes += rowBytes;
-            maxRowBytes = Math.max(maxRowBytes, rowBytes);
-            rowCount++;
-            rows.setFetchSize(Math.clamp(
-                    Math.min(FIRST_FETCH_ROW_COUNT * rowCount, ColumnSource.TARGET_COLUMN_BYTES / maxRowBytes),
-                    1,
-                    4 * Batch.TARGET_ROW_COUNT));
         }
         return new Batch(count, builders.stream().map(VectorBuilder::build).toArray(Vector[]::new));
     }
 
     private boolean advanceRow() throws SQLException {
-        if (!isExhausted && !rows.next()) {
-            isExhausted = true;
-            rows.close();
+        while (!isExhausted && rows.next()) {
+            fetchedRowCount++;
+            rows.setFetchSize((int) Math.min(FIRST_FETCH_ROW_COUNT * fetchedRowCount, maxFetchRowCount));
+            if (!hasFillers || rows.getLong(readers.size() + 1) == 0) {
+                return true;
+            }
         }
-        return !isExhausted;
+        isExhausted = true;
+        rows.close();
+        return false;
     }
 
     /** The message omits the value, which may be in a row that the user must not see. */

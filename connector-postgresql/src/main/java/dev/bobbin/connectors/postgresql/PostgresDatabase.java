@@ -18,6 +18,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.postgresql.util.PGPropertyMaxResultBufferParser;
 
 /** One node's access to a database. It keeps no idle connection, and is thread-safe. */
 final class PostgresDatabase {
@@ -25,6 +27,8 @@ final class PostgresDatabase {
 
     /** Connection failures, rollbacks, too many connections, an idle timeout, and a server that starts or stops. 08004 is a rejected login. */
     private static final Pattern TRANSIENT_STATES = Pattern.compile("08(?!004)...|40...|53300|25P03|57P0[123]");
+
+    private static final long MAX_FETCH_BYTES = 16 << 20;
 
     interface Request<T> {
         T execute(Connection connection) throws SQLException;
@@ -37,6 +41,8 @@ final class PostgresDatabase {
     private final OutageRetry outageRetry;
     private final Duration readTimeout;
     private final Duration metadataTimeout;
+    private final boolean maySendJvmZone;
+    private final long fetchBytes;
 
     PostgresDatabase(
             String catalog,
@@ -46,7 +52,6 @@ final class PostgresDatabase {
             Duration outageTimeout,
             Duration readTimeout) {
         this.catalog = catalog;
-        this.url = url;
         this.readTimeout = readTimeout;
         metadataTimeout = Collections.min(List.of(METADATA_TIMEOUT, readTimeout));
         connectionPermits = new Semaphore(maxConnectionCount, true);
@@ -57,16 +62,43 @@ final class PostgresDatabase {
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty(
                 "maxResultBuffer", String.valueOf(Runtime.getRuntime().maxMemory() / 32));
+        PGProperty.SOCKET_FACTORY.set(properties, StartupFilterSocketFactory.class.getName());
+        // The URL's parameters override the properties, and the last of a name wins.
+        Properties effective = requireNonNull(Driver.parseURL(url, properties));
+        properties.setProperty(
+                StartupFilterTlsFactory.DELEGATE_PROPERTY,
+                requireNonNull(PGProperty.SSL_FACTORY.getOrDefault(effective)));
+        this.url = url + (url.contains("?") ? "&" : "?") + "sslfactory=" + StartupFilterTlsFactory.class.getName();
+        maySendJvmZone =
+                !StartupFilterSocketFactory.class.getName().equals(PGProperty.SOCKET_FACTORY.getOrDefault(effective))
+                        || !Strings.nullToEmpty(PGProperty.GSS_ENC_MODE.getOrDefault(effective))
+                                .matches("(?i)allow|disable");
+        try {
+            long bufferBytes =
+                    PGPropertyMaxResultBufferParser.parseProperty(PGProperty.MAX_RESULT_BUFFER.getOrDefault(effective));
+            fetchBytes = bufferBytes > 0 ? Math.min(bufferBytes / 2, MAX_FETCH_BYTES) : MAX_FETCH_BYTES;
+        } catch (SQLException e) {
+            throw createError(e);
+        }
     }
 
     PostgresSession createScanSession() {
         return new PostgresSession(this, readTimeout);
     }
 
-    /** Runs a short request on a connection of its own. */
+    boolean maySendJvmZone() {
+        return maySendJvmZone;
+    }
+
+    /** Returns the size of a fetch, which leaves half of the driver's buffer for its last row. */
+    long getFetchBytes() {
+        return fetchBytes;
+    }
+
+    /** Runs a short request on a connection of its own, and repeats it during an outage. */
     <T> T queryMetadata(Request<T> request) {
         try (PostgresSession session = new PostgresSession(this, metadataTimeout)) {
-            return session.executeRequest(request);
+            return session.executeFirstRequest(request, outageRetry, PostgresDatabase::isTransient);
         }
     }
 
@@ -113,13 +145,25 @@ final class PostgresDatabase {
         }
     }
 
+    private static boolean isTransient(SQLException error) {
+        return TRANSIENT_STATES
+                        .matcher(Strings.nullToEmpty(error.getSQLState()))
+                        .matches()
+                && !exceedsBuffer(error);
+    }
+
+    /** The driver reports this with the state of a connection failure. */
+    private static boolean exceedsBuffer(SQLException error) {
+        return Strings.nullToEmpty(error.getMessage()).startsWith("Result set exceeded maxResultBuffer");
+    }
+
     BobbinException createError(SQLException cause) {
-        boolean isTransient = TRANSIENT_STATES
-                .matcher(Strings.nullToEmpty(cause.getSQLState()))
-                .matches();
         String detail = cause.getCause() instanceof IOException failure ? " (%s)".formatted(failure) : "";
+        if (exceedsBuffer(cause)) {
+            detail = ". A row may have a 64th of the heap; raise the workers' memory";
+        }
         return new BobbinException(
-                isTransient ? ConnectorErrorCode.JDBC_ERROR : ConnectorErrorCode.JDBC_NON_TRANSIENT_ERROR,
+                isTransient(cause) ? ConnectorErrorCode.JDBC_ERROR : ConnectorErrorCode.JDBC_NON_TRANSIENT_ERROR,
                 "A request to the database of catalog %s failed: %s%s".formatted(catalog, cause.getMessage(), detail),
                 cause);
     }

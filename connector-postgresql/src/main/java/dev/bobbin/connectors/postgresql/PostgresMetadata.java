@@ -69,7 +69,8 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
             FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
             JOIN pg_catalog.pg_stats ON schemaname = nspname AND tablename = relname WHERE c.oid = ?::regclass ORDER BY inherited""";
 
-    private static final String LOCK_TIMEOUT_STATE = "55P03";
+    static final String SET_LOCK_TIMEOUT = "SET LOCAL lock_timeout = '200ms'";
+    static final String LOCK_TIMEOUT_STATE = "55P03";
     private static final long LOCKED_TABLE_ROW_COUNT = 1_000_000;
 
     record Description(PostgresRelation relation, TableDefinition definition) {}
@@ -172,7 +173,7 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
     /** Does not wait for a locked table, since the requests of all queries share a few connections. */
     long estimateRowCount(String query) throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            statement.execute("SET LOCAL lock_timeout = '200ms'");
+            statement.execute(SET_LOCK_TIMEOUT);
             String plan = queryRows("EXPLAIN (FORMAT JSON) " + query, row -> row.getString(1))
                     .getFirst();
             return (long)

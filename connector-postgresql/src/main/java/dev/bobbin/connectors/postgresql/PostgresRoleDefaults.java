@@ -1,5 +1,7 @@
 package dev.bobbin.connectors.postgresql;
 
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -11,8 +13,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores the time zone and the order of date fields that the role has in PostgreSQL's own clients. The driver overrides both when it
- * connects, and the expressions of views and policies depend on them.
+ * Restores the time zone and the order of date fields that the role has in PostgreSQL's own clients. The driver overrides the order when it
+ * connects, and the zone unless a {@link StartupMessageFilter} removes it. The expressions of views and policies depend on them.
  */
 final class PostgresRoleDefaults {
     /** In PostgreSQL's order: the role in the database, the role, the database, and all roles. */
@@ -23,29 +25,27 @@ final class PostgresRoleDefaults {
                 AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
             ORDER BY setrole DESC, setdatabase DESC""";
 
-    /** The server's command line outranks its files, and shows only in the source of {@code log_timezone}. */
-    private static final String USABLE_FILES = """
-            SELECT 'usable' FROM pg_catalog.pg_settings WHERE name = 'log_timezone' AND source <> 'command line'
-                AND has_function_privilege('pg_catalog.pg_show_all_file_settings()', 'EXECUTE')""";
-
-    private static final String FILE_SETTING = """
-            SELECT setting FROM pg_catalog.pg_show_all_file_settings() WHERE lower(name) = ? AND error IS NULL ORDER BY seqno DESC""";
+    private static final String CLIENT_ZONE =
+            "SELECT setting FROM pg_catalog.pg_settings WHERE name = 'TimeZone' AND source = 'client'";
 
     private static final Pattern FIELD_ORDER = Pattern.compile("(?i)\\b(DMY|MDY|YMD|US|(Non)?Euro(pean)?)\\b");
 
     private PostgresRoleDefaults() {}
 
-    /** Takes the transaction's snapshot. */
-    static void applyDefaults(Connection connection) throws SQLException {
-        Optional<String> zone = findValue(connection, ROLE_SETTING, "timezone");
-        if (zone.isEmpty() && findValue(connection, USABLE_FILES).isPresent()) {
-            zone = findValue(connection, FILE_SETTING, "timezone");
+    /**
+     * Takes the transaction's snapshot.
+     *
+     * @param maySendJvmZone whether the connection may bypass the {@link StartupMessageFilter}
+     */
+    static void applyDefaults(Connection connection, boolean maySendJvmZone) throws SQLException {
+        if (maySendJvmZone && findValue(connection, CLIENT_ZONE).isPresent()) {
+            String zone = findValue(connection, ROLE_SETTING, "timezone")
+                    .orElseThrow(
+                            () -> new BobbinException(
+                                    ConnectorErrorCode.JDBC_NON_TRANSIENT_ERROR,
+                                    "A connection with socketFactory or gssEncMode hides the server's time zone. Set one with ALTER ROLE ... SET timezone"));
+            findValue(connection, "SELECT set_config('TimeZone', ?, true)", zone);
         }
-        // initdb gives log_timezone the server's zone, and every role can read it.
-        findValue(
-                connection,
-                "SELECT set_config('TimeZone', coalesce(?, current_setting('log_timezone')), true)",
-                zone.orElse(null));
         Optional<String> dateStyle = findValue(connection, ROLE_SETTING, "datestyle");
         if (dateStyle.isPresent()) {
             // The driver closes a connection whose output format is not ISO.

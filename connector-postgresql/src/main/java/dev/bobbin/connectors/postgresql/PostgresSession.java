@@ -2,6 +2,7 @@ package dev.bobbin.connectors.postgresql;
 
 import com.google.common.primitives.Ints;
 import dev.bobbin.core.thread.NormalPriorityExecutor;
+import dev.bobbin.filesystem.OutageRetry;
 import dev.bobbin.spi.io.BackgroundIo;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 
@@ -42,16 +45,37 @@ final class PostgresSession implements AutoCloseable {
         this.timeout = timeout;
     }
 
+    Duration getTimeout() {
+        return timeout;
+    }
+
     <T> T executeRequest(PostgresDatabase.Request<T> request) {
+        return awaitResult(() -> executeOnce(request, _ -> false));
+    }
+
+    /** Repeats {@code request} in a new transaction after an error for which {@code isRepeatable} holds. It has no connection in between. */
+    <T> T executeFirstRequest(
+            PostgresDatabase.Request<T> request, OutageRetry retry, Predicate<SQLException> isRepeatable) {
+        return awaitResult(() -> retry.call(
+                failure -> failure.getCause() instanceof SQLException error && isRepeatable.test(error),
+                () -> executeOnce(request, isRepeatable)));
+    }
+
+    private <T> T executeOnce(PostgresDatabase.Request<T> request, Predicate<SQLException> releasesConnection) {
+        try {
+            return request.execute(getConnection());
+        } catch (SQLException e) {
+            // After an interrupt, close() needs the connection to cancel its statement.
+            if (releasesConnection.test(e) && !Thread.currentThread().isInterrupted()) {
+                closeConnection(false);
+            }
+            throw database.createError(e);
+        }
+    }
+
+    private <T> T awaitResult(Supplier<T> task) {
         T result = BackgroundIo.awaitCancellably(CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        return request.execute(getConnection());
-                    } catch (SQLException e) {
-                        throw database.createError(e);
-                    }
-                },
-                new NormalPriorityExecutor(task -> pendingRequest = executor.submit(task))));
+                task, new NormalPriorityExecutor(runnable -> pendingRequest = executor.submit(runnable))));
         pendingRequest = null;
         return result;
     }
@@ -86,6 +110,7 @@ final class PostgresSession implements AutoCloseable {
         if (current == null) {
             return;
         }
+        connection = null;
         try {
             if (cancelsStatement) {
                 // The server notices a closed socket only when it next sends rows. The connection is closed, so only

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.postgresql;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.filesystem.OutageRetry;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.combined.SnapshotReader;
@@ -12,34 +13,33 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the queries of all members in one transaction. */
 final class PostgresSnapshotReader implements SnapshotReader {
     private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
 
+    private final PostgresDatabase database;
     private final PostgresSession session;
     private final PostgresTypes types;
     private final List<Pushdown.Member> members;
     private final List<PostgresCursor> cursors = new ArrayList<>();
-    private @Nullable PostgresCatalogChanges changes;
+    private @Nullable PostgresCatalogChanges catalogChanges;
 
-    PostgresSnapshotReader(PostgresSession session, PostgresTypes types, List<Pushdown.Member> members) {
-        this.session = session;
+    PostgresSnapshotReader(PostgresDatabase database, PostgresTypes types, List<Pushdown.Member> members) {
+        this.database = database;
+        session = database.createScanSession();
         this.types = types;
         this.members = members;
     }
 
     @Override
     public Batch readBatch(int memberIndex) {
+        PostgresCatalogChanges changes = getChanges();
         return session.executeRequest(connection -> {
-            if (changes == null) {
-                lockRelations(connection);
-                changes = new PostgresCatalogChanges(connection);
-                PostgresRoleDefaults.applyDefaults(connection);
-            }
             if (cursors.size() == memberIndex) {
-                cursors.add(new PostgresCursor(connection, members.get(memberIndex)));
+                cursors.add(new PostgresCursor(connection, members.get(memberIndex), database.getFetchBytes()));
                 changes.checkNoChange(connection);
                 checkColumns(connection, decodeRelation(members.get(memberIndex)));
             }
@@ -50,6 +50,35 @@ final class PostgresSnapshotReader implements SnapshotReader {
             }
             return batch;
         });
+    }
+
+    /** Takes the snapshot at the first call. A scan that waits for a lock has no connection, which the scans of other tables may need. */
+    private PostgresCatalogChanges getChanges() {
+        if (catalogChanges == null) {
+            catalogChanges = session.executeFirstRequest(
+                    this::takeSnapshot,
+                    new OutageRetry(session.getTimeout()),
+                    error -> PostgresMetadata.LOCK_TIMEOUT_STATE.equals(error.getSQLState()));
+        }
+        return catalogChanges;
+    }
+
+    private PostgresCatalogChanges takeSnapshot(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            statement.execute(PostgresMetadata.SET_LOCK_TIMEOUT);
+            lockRelations(connection);
+            PostgresCatalogChanges changes = new PostgresCatalogChanges(connection);
+            PostgresRoleDefaults.applyDefaults(connection, database.maySendJvmZone());
+            // Only a query tests the lock of a materialized view, which a view may read too. The rollback frees that
+            // lock.
+            statement.execute(members.stream()
+                    .map(member ->
+                            "EXPLAIN " + PostgresQuery.create(member.table()).formatSelect(member.columns()))
+                    .collect(Collectors.joining("; ", "SAVEPOINT probe; ", "; ROLLBACK TO probe; RELEASE probe")));
+            statement.execute("SET LOCAL lock_timeout TO DEFAULT");
+            return changes;
+        }
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.bobbin.testing.lakehouse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
@@ -32,6 +31,7 @@ import dev.bobbin.testkit.ConnectorContract;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +44,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -56,6 +57,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ssl.LibPQFactory;
 
 /** Compares what PostgreSQL computes for Bobbin with what Bobbin computes from the same rows, and changes or stops the database during scans. */
 @EnabledIfSystemProperty(named = ChildProcess.PYTHON_PROPERTY, matches = ".+")
@@ -383,12 +385,45 @@ class PostgresCatalogIT {
     }
 
     @Test
-    @ExpectedFailure("postgres-replaced-function-breaks-snapshot")
     void aChangeOfAnIndirectlyCalledFunctionFailsTheAttempt() {
         aChangeOfTheCatalogAfterTheSnapshotFailsOnlyThatAttempt(
                 "rates", """
                 FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE FUNCTION call_rate() RETURNS int LANGUAGE sql AS 'SELECT get_rate()';
                 CREATE VIEW rates AS SELECT call_rate()""", "CREATE OR REPLACE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 2'");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            dynamic | EXECUTE concat('SELECT dynamic.ra', 'te(1)') INTO n | CREATE OR REPLACE FUNCTION dynamic.rate(numeric) RETURNS int LANGUAGE sql AS 'SELECT 2'
+            operator | n := OPERATOR(operator.###) 1 | CREATE OR REPLACE FUNCTION operator.rate(numeric) RETURNS int LANGUAGE sql AS 'SELECT 2'
+            overloaded | n := overloaded.RATE(1) | CREATE FUNCTION overloaded.rate(int) RETURNS int LANGUAGE sql AS 'SELECT 2'
+            """)
+    void aChangeOfAFunctionThatTheFunctionOfAPolicyMayCallFailsTheAttempt(String schema, String call, String change) {
+        executeInPostgres("""
+                CREATE SCHEMA %1$s; CREATE FUNCTION %1$s.rate(numeric) RETURNS int LANGUAGE sql AS 'SELECT 1';
+                CREATE OPERATOR %1$s.### (RIGHTARG = numeric, FUNCTION = %1$s.rate);
+                CREATE FUNCTION %1$s.get_limit() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN %2$s; RETURN n; END$$;
+                CREATE TABLE %1$s.t AS SELECT 1 n; ALTER TABLE %1$s.t ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY limited ON %1$s.t USING (n = %1$s.get_limit());
+                CREATE ROLE %1$s_reader LOGIN; GRANT USAGE ON SCHEMA %1$s TO %1$s_reader; GRANT SELECT ON snapshot, %1$s.t TO %1$s_reader""".formatted(schema, call));
+        Catalog catalog =
+                loadCatalogs(Map.of("connection-user", schema + "_reader")).getCatalog("pg");
+        BatchSource scan = openScan(catalog, combineTables(catalog, "snapshot", schema + ".t"));
+        assertThat(scan.next()).isNotNull();
+        executeInPostgres(change);
+        assertThatThrownBy(() -> Scans.readRows(scan)).hasMessageContaining("after the scan took its snapshot");
+    }
+
+    @Test
+    void aChangeOfAnUnrelatedFunctionCausesNoRetry() {
+        executeInPostgres("""
+                CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE VIEW one AS SELECT get_one();
+                CREATE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT get_one()'""");
+        Catalog catalog = loadCatalogs(Map.of()).getCatalog("pg");
+        BatchSource scan = openScan(catalog, combineTables(catalog, "snapshot", "one"));
+        assertThat(scan.next()).isNotNull();
+        executeInPostgres("CREATE OR REPLACE FUNCTION unrelated() RETURNS int LANGUAGE sql AS 'SELECT 2'");
+        assertThat(Scans.readRows(scan)).hasSize(1);
     }
 
     @Test
@@ -403,16 +438,37 @@ class PostgresCatalogIT {
         assertThat(Scans.readRows(scan)).hasSize(1);
     }
 
-    @Test
-    @ExpectedFailure("postgres-growing-rows-fail-scan")
-    void readsRowsThatAreLargerThanTheFirstOnes() {
-        executeInPostgres(
-                "CREATE VIEW growing AS SELECT CASE WHEN n > 15000 THEN repeat('x', 1000) END AS body FROM generate_series(1, 30000) n");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            repeat('x', 1000) | length(body)
+            repeat('x', 1000)::varchar(1000) | length(body)
+            repeat('x', 1000)::char(1000) | length(body)
+            repeat('x', 1000)::bytea | length(body)
+            to_jsonb(repeat('x', 998)) | length(json_format(body))
+            ARRAY[repeat('x', 1000)] | length(body[1])
+            """)
+    void readsRowsThatAreLargerThanTheFirstOnes(String value, String length) {
+        executeInPostgres("""
+                DROP VIEW IF EXISTS growing;
+                CREATE VIEW growing AS SELECT n, CASE WHEN n > 15000 THEN %s END AS body FROM generate_series(1, 30000) n""".formatted(value));
         // The default limit of a fetch is a 32nd of the heap.
         try (LocalQueryRunner runner = new LocalQueryRunner(
                 loadCatalogs(Map.of("connection-url", postgres.getUrl() + "?maxResultBuffer=2M")))) {
-            assertThatCode(() -> executeQuery(runner, "SELECT sum(length(body)) FROM growing"))
-                    .doesNotThrowAnyException();
+            assertThat(executeQuery(runner, "SELECT count(*), sum(n), sum(%s) FROM growing".formatted(length)))
+                    .isEqualTo(executeQuery("VALUES (30000, 450015000, 15000000)"));
+        }
+    }
+
+    @Test
+    void aRowThatExceedsTheBufferFailsWithoutARetry() {
+        executeInPostgres("CREATE VIEW huge AS SELECT repeat('x', 3000000) AS body");
+        try (LocalQueryRunner runner = new LocalQueryRunner(
+                loadCatalogs(Map.of("connection-url", postgres.getUrl() + "?maxResultBuffer=2M")))) {
+            assertThatThrownBy(() -> executeQuery(runner, "TABLE huge"))
+                    .hasMessageContaining("raise the workers' memory")
+                    .isInstanceOfSatisfying(
+                            BobbinException.class,
+                            error -> assertThat(error.getFailure().retryable()).isFalse());
         }
     }
 
@@ -455,6 +511,49 @@ class PostgresCatalogIT {
             statement.execute("BEGIN; LOCK TABLE altered");
             assertThat(executeQuery("EXPLAIN TABLE altered").toString()).contains("altered");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TABLE | locked_table | LOCK TABLE locked_table
+            MATERIALIZED VIEW | locked_view | REFRESH MATERIALIZED VIEW locked_view
+            """)
+    void aScanThatWaitsForALockDoesNotBlockOtherTables(String kind, String name, String lock) throws Exception {
+        executeInPostgres("CREATE %s %s AS SELECT 1 n".formatted(kind, name));
+        Catalog catalog = loadCatalogs(Map.of()).getCatalog("pg");
+        Table locked = Scans.getTable(catalog, "public", name);
+        try (Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            BatchSource scan = openScan(catalog, locked);
+            statement.execute("BEGIN; " + lock);
+            CompletableFuture<Integer> waiting =
+                    SplitListing.loadInBackground(() -> Scans.readRows(scan).size());
+            ProcessCluster.waitUntil(
+                    "the scan waits", () -> executeInPostgres("SELECT FROM pg_locks WHERE NOT granted"));
+            assertThat(Scans.readRows(catalog, Scans.getTable(catalog, "public", "snapshot")))
+                    .hasSize(3);
+            statement.execute("COMMIT");
+            assertThat(waiting.get()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void planningRepeatsARequestThatLosesItsConnection() {
+        // EXPLAIN evaluates an immutable function, which sleeps until the sequence has a value.
+        executeInPostgres("""
+                CREATE SEQUENCE calls;
+                CREATE FUNCTION sleep_once() RETURNS bool LANGUAGE plpgsql IMMUTABLE AS $$BEGIN
+                    IF pg_sequence_last_value('calls') IS NULL THEN
+                        PERFORM pg_sleep(3600);
+                    END IF;
+                    RETURN true; END$$;
+                CREATE VIEW disconnecting AS SELECT generate_series(1, 7) WHERE sleep_once()""");
+        Table table = Scans.getTable(loadCatalogs(Map.of()).getCatalog("pg"), "public", "disconnecting");
+        CompletableFuture<Long> rowCount = SplitListing.loadInBackground(table::getRowCount);
+        String sleepers = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        ProcessCluster.waitUntil("the request runs", () -> executeInPostgres("SELECT " + sleepers));
+        executeInPostgres("SELECT nextval('calls'); SELECT pg_terminate_backend(pid) " + sleepers);
+        assertThat(rowCount.join()).isEqualTo(7);
     }
 
     @Test
@@ -512,10 +611,64 @@ class PostgresCatalogIT {
     }
 
     @Test
-    @ExpectedFailure("postgres-view-evaluated-in-utc")
     void anUnprivilegedRoleGetsAServerZoneThatIsNotThatOfTheLog() {
         executeInPostgres("CREATE ROLE uninformed LOGIN");
         assertThat(readServerZone("uninformed", "timezone")).isEqualTo("Asia/Tokyo");
+    }
+
+    @Test
+    void getsTheZoneOfTheCommandLineThroughTls() throws Exception {
+        executeInPostgres("""
+                COPY (SELECT) TO PROGRAM 'openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=127.0.0.1 -addext subjectAltName=IP:127.0.0.1 -keyout server.key -out server.crt && chmod 600 server.key && cat';
+                CREATE ROLE encrypted LOGIN; CREATE VIEW tls_zone AS SELECT current_setting('TimeZone'); GRANT SELECT ON tls_zone TO encrypted""");
+        postgres.crash();
+        try {
+            postgres.start("-c ssl=on -c timezone=Asia/Kolkata");
+            String url = postgres.getUrl() + "?sslmode=verify-full&sslrootcert=" + directory.resolve("data/server.crt");
+            try (LocalQueryRunner runner =
+                    new LocalQueryRunner(loadCatalogs(Map.of("connection-user", "encrypted", "connection-url", url)))) {
+                assertThat(executeQuery(runner, "TABLE tls_zone")).isEqualTo(executeQuery("VALUES 'Asia/Kolkata'"));
+            }
+            assertThatThrownBy(loadCatalogs(Map.of(
+                                    "connection-url", url.replace("127.0.0.1", "localhost"), "outage-timeout", "1ms"))
+                            .getCatalog("pg")::listSchemas)
+                    .hasMessageContaining("could not be verified");
+
+            String otherUrl = postgres.getUrl() + "?sslmode=require&sslfactory=org.postgresql.ssl.NonValidatingFactory";
+            try (LocalQueryRunner runner = new LocalQueryRunner(
+                    loadCatalogs(Map.of("connection-user", "encrypted", "connection-url", otherUrl)))) {
+                assertThat(executeQuery(runner, "TABLE tls_zone")).isEqualTo(executeQuery("VALUES 'Asia/Kolkata'"));
+            }
+        } finally {
+            postgres.crash();
+            postgres.start();
+        }
+    }
+
+    @Test
+    void aConnectionThatSendsTheZoneOfTheJvmNeedsOneForTheRole() {
+        executeInPostgres("""
+                CREATE ROLE tunneled LOGIN SUPERUSER; CREATE VIEW tunneled_zone AS SELECT current_setting('TimeZone')""");
+        String url = postgres.getUrl() + "?socketFactory=" + OtherSocketFactory.class.getName();
+        try (LocalQueryRunner runner =
+                new LocalQueryRunner(loadCatalogs(Map.of("connection-user", "tunneled", "connection-url", url)))) {
+            assertThatThrownBy(() -> executeQuery(runner, "TABLE tunneled_zone"))
+                    .hasMessageContaining("ALTER ROLE");
+            executeInPostgres("ALTER ROLE tunneled SET timezone = 'Asia/Tokyo'");
+            assertThat(executeQuery(runner, "TABLE tunneled_zone")).isEqualTo(executeQuery("VALUES 'Asia/Tokyo'"));
+        }
+    }
+
+    /** Creates plain sockets. {@link LibPQFactory} is only a base class that implements the abstract methods. */
+    public static final class OtherSocketFactory extends LibPQFactory {
+        public OtherSocketFactory(Properties properties) throws SQLException {
+            super(properties);
+        }
+
+        @Override
+        public Socket createSocket() {
+            return new Socket();
+        }
     }
 
     /** Returns the zone in which {@code role} evaluates a view while the server's {@code settings} are Asia/Tokyo. */
