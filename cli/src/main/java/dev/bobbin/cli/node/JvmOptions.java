@@ -95,8 +95,7 @@ public final class JvmOptions {
                                 // The pause of a full collection can exceed the election timeout.
                                 "-XX:+ExplicitGCInvokesConcurrent",
                                 "-Xms256m",
-                                formatSize("-Xmx", scaleMemory(4, 16 * GIB)),
-                                "-XX:+ExitOnOutOfMemoryError");
+                                formatSize("-Xmx", scaleMemory(4, 16 * GIB)));
                     case WORKER -> createWorkerOptions(configuration);
                     case SPOOL ->
                         List.of(
@@ -121,6 +120,10 @@ public final class JvmOptions {
                 options.removeIf(existing -> existing.matches(COLLECTOR_OPTION));
             }
             options.add(option);
+        }
+        // Under G1, HeapExhaustionMonitor decides which errors end the process.
+        if (role == Role.COORDINATOR && !options.contains("-XX:+UseG1GC")) {
+            options.addFirst("-XX:+ExitOnOutOfMemoryError");
         }
         return options;
     }

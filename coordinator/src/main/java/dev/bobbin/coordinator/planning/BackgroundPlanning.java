@@ -33,6 +33,7 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.planner.Planner;
+import dev.bobbin.planner.PlanningThreads;
 import dev.bobbin.planner.adaptive.AdaptivePlanner;
 import dev.bobbin.planner.adaptive.PlanningStep;
 import dev.bobbin.planner.adaptive.RemainingPlan;
@@ -206,6 +207,17 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                 queryId,
                 () -> LoggedResults.encodeRows(
                         queryId, ANALYZE_COLUMNS, List.of(List.of(Value.of(RunReport.formatRun(details)))), null));
+    }
+
+    @Override
+    public double getTenuredFraction() {
+        return PlanningThreads.getTenuredFraction();
+    }
+
+    @Override
+    public double getAllocatedFraction(QueryId queryId) {
+        return (double) (statementQueue.sumAllocatedBytes(queryId) + stepQueue.sumAllocatedBytes(queryId))
+                / Runtime.getRuntime().maxMemory();
     }
 
     @Override

@@ -500,7 +500,8 @@ public final class Query {
     /** @param unrelated whether the failover is known to have another cause than this query */
     void recordElection(long epochMillis, boolean unrelated, EntryEffects effects) {
         resumption = hasEnded() ? Resumption.COMPLETE : resumption.afterElection();
-        if (hasEnded() || hasPreparedChange() || unrelated) {
+        // A deferred resumption needs the length of the term, whatever ended it.
+        if (hasEnded() || hasPreparedChange() || (unrelated && resumption.inProgress())) {
             clearSuspicion(epochMillis);
         } else {
             suspicion = suspicion.afterElection(countProgress(), epochMillis, !resumption.inProgress());

@@ -2,18 +2,17 @@ package dev.bobbin.coordinator.state;
 
 /**
  * The evidence that a query stops leaders later than its {@link Resumption} observes. A query that makes no progress through a
- * series of short terms becomes a suspect. Later leaders resume it on trial at different times in their terms. A leader that stops
+ * series of terms becomes a suspect. Later leaders resume it on trial at different times in their terms. A leader that stops
  * without any suspect on trial clears them all.
  *
  * @param progress the query's {@link Query#countProgress} at the last election; any change clears it
- * @param termCount the consecutive short terms that ended while the query was resumed
+ * @param termCount the consecutive terms that ended while the query was resumed
  * @param longestTermMillis the longest of the terms that made the query a suspect, or the last one if its resumption is deferred
  * @param resumedEpochMillis when the query was last resumed, or 0 while it awaits its trial
  * @param isolatedTrialCount the trials that it has shared with no other query
  */
 public record Suspicion(
         long progress, int termCount, long longestTermMillis, long resumedEpochMillis, int isolatedTrialCount) {
-    private static final long MAX_SHORT_TERM_MILLIS = 60_000;
     private static final int SUSPECT_TERM_COUNT = 8;
 
     private static final int MAX_FAILED_TRIAL_COUNT = 8;
@@ -59,7 +58,7 @@ public record Suspicion(
             return new Suspicion(newProgress, 0, termMillis, epochMillis, 0);
         }
         // A query without any progress is not admitted. It has only been planned, which its Resumption observes.
-        if (newProgress == 0 || newProgress != progress || (!isSuspect() && termMillis > MAX_SHORT_TERM_MILLIS)) {
+        if (newProgress == 0 || newProgress != progress) {
             return createCleared(newProgress, epochMillis);
         }
         if (isSuspect()) {

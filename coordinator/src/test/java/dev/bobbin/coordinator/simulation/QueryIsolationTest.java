@@ -114,7 +114,7 @@ class QueryIsolationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3000, 3001", "21000, 21001", "100, 8000", "100, 50000"})
+    @CsvSource({"3000, 3001", "21000, 21001", "100, 8000", "100, 50000", "70000, 70001", "30000, 100000"})
     void longTaskSurvivesUnrelatedCrashesOfTheLeader(long minTermMillis, long maxTermMillis) {
         int crashCount = 100;
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 2 * HOUR_MILLIS));
@@ -130,14 +130,43 @@ class QueryIsolationTest {
         assertThat(client.isDone()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.7, 0.3, true, true", "0.7, 0.3, false, false", "0.5, 0.3, true, false", "0.8, 0.1, true, false"})
+    void planningThatFillsTheHeapFailsIfItsLeaderStops(
+            double tenuredFraction, double allocatedFraction, boolean leaderStops, boolean expectedToFail) {
+        cluster.options.minPlanningMillis = 5000;
+        SimulatedClient large = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        SimulatedClient small = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.events.runFor(1000);
+        cluster.options.allocatedFractions.put(large.queryId, allocatedFraction);
+        cluster.log.getLeader().tenuredFraction = tenuredFraction;
+        cluster.events.runFor(1000);
+        if (leaderStops) {
+            cluster.log.getLeader().crash(true);
+        }
+
+        cluster.clients.forEach(cluster::runUntilDone);
+
+        assertThat(large.failure == null ? null : large.failure.name())
+                .isEqualTo(expectedToFail ? "GENERIC_INSUFFICIENT_RESOURCES" : null);
+        assertThat(small.failure).isNull();
+    }
+
     @Test
-    @ExpectedFailure("late-leader-crash-not-attributed")
     void queryThatStopsEveryLeaderOverAMinuteAfterItsResumptionFails() {
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 4 * HOUR_MILLIS));
         cluster.events.runFor(2000);
 
         for (int crashCount = 0; crashCount < 30 && !client.isDone(); crashCount++) {
-            cluster.events.runUntil("the resumption", 600_000, () -> client.isDone() || isResumed(client));
+            // The trial of such a query begins later than its resumption, so the log does not show the latter.
+            cluster.events.runUntil(
+                    "the resumption",
+                    60_000,
+                    () -> client.isDone()
+                            || (isElectionLogged()
+                                    && cluster.log.getLeader().coordinator.findRequests().stream()
+                                            .flatMap(requests -> requests.listQueries().stream())
+                                            .anyMatch(status -> status.waitReason() == null)));
             cluster.events.runFor(70_000);
             restartLeader();
         }

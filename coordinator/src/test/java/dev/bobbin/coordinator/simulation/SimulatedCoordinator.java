@@ -37,6 +37,7 @@ final class SimulatedCoordinator extends SimulatedProcess {
     long electedTerm = -1;
     boolean steppedDown;
     long clockSkewMillis;
+    double tenuredFraction;
 
     boolean isCutFromGateways;
 

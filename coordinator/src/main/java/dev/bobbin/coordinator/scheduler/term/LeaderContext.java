@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.scheduler.term;
 
+import com.google.common.base.Throwables;
 import dev.bobbin.coordinator.scheduler.Environment;
 import dev.bobbin.coordinator.scheduler.ReplicatedLog;
 import dev.bobbin.coordinator.scheduler.SchedulerSettings;
@@ -7,6 +8,7 @@ import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogRecord.QueryFailed;
 import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import java.util.HashSet;
 import java.util.Set;
@@ -115,9 +117,9 @@ public final class LeaderContext {
     public void runForQuery(QueryId queryId, Runnable action) {
         try {
             action.run();
-        } catch (RuntimeException | StackOverflowError | LinkageError e) {
+        } catch (RuntimeException | StackOverflowError | OutOfMemoryError | LinkageError e) {
             environment.reportException(queryId, e);
-            failQuery(queryId, Failure.from(e));
+            failQuery(queryId, describeException(e));
         }
     }
 
@@ -130,9 +132,18 @@ public final class LeaderContext {
                     if (thrown == null) {
                         onSuccess.accept(value);
                     } else {
-                        onFailure.accept(Failure.from(thrown));
+                        onFailure.accept(describeException(thrown));
                     }
                 })));
+    }
+
+    private static Failure describeException(Throwable thrown) {
+        Throwable cause = Throwables.getRootCause(thrown);
+        return cause instanceof OutOfMemoryError
+                ? Failure.of(
+                        StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                        "The coordinator has too little memory for the query: " + cause.getMessage())
+                : Failure.from(thrown);
     }
 
     public void requestPass() {
