@@ -99,7 +99,8 @@ public final class GatewayNode implements AutoCloseable {
         components.register(usage::close);
         OutageMonitor outages = new OutageMonitor(configuration, database, clusters);
         components.register(outages::close);
-        MovableReads reads = new MovableReads(database, clusters);
+        MovableReads reads = new MovableReads(
+                database, clusters, user -> authenticator.getPrincipal(user).createOwnerHeaders());
         components.register(reads::close);
         Dispatcher dispatcher = new Dispatcher(clusters, settings, historyBuffer, reads, registry);
         ReadMover mover = new ReadMover(configuration, database, clusters, dispatcher, reads, historyBuffer, registry);
@@ -110,7 +111,7 @@ public final class GatewayNode implements AutoCloseable {
         components.register(new GatewayMetrics(registry, clusters, settings, queue, historyBuffer)::close);
 
         Routes routes = new Routes();
-        LateCancellations lateCancellations = new LateCancellations(configuration, database);
+        LateCancellations lateCancellations = new LateCancellations(configuration, database, clusters);
         components.register(lateCancellations::close);
         PendingRequestSender pendingRequests =
                 new PendingRequestSender(database, settings, clusters, mover, lateCancellations);
@@ -120,7 +121,7 @@ public final class GatewayNode implements AutoCloseable {
         TombstoneWriter tombstones = new TombstoneWriter(clusters, configuration);
         components.register(tombstones::close);
         QueryCanceler canceler = new QueryCanceler(settings, queue, tombstones, cancellations);
-        QueryApi queryApi = new QueryApi(clusters, history, queue, canceler, mover, lateCancellations);
+        QueryApi queryApi = new QueryApi(clusters, history, queue, canceler, mover, reads, lateCancellations);
         ProcedureCalls procedures = new ProcedureCalls(authenticator, dispatcher, queryApi, canceler, clusters);
         new StatementProxy(
                         configuration,

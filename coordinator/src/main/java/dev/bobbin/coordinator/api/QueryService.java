@@ -34,6 +34,9 @@ public interface QueryService {
     /** Returns the query's status without counting as a client request, so that the caller can check the slug first. */
     CompletableFuture<QueryStatus> getStatus(QueryId queryId);
 
+    /** Like {@link #getStatus}, once every log entry that precedes this call is applied. */
+    CompletableFuture<QueryStatus> getStatusAfterBarrier(QueryId queryId);
+
     /**
      * Starts the query unless it has started, and counts as a client request. Returns the status as soon as the query has
      * ended, or else after {@code maxWait}.

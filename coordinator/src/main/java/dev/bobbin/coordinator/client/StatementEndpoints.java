@@ -22,6 +22,7 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.result.SegmentEncoding;
 import dev.bobbin.core.result.StoredPage;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.core.session.TrinoProperties;
 import dev.bobbin.core.type.Column;
@@ -59,8 +60,6 @@ final class StatementEndpoints {
     private static final int FILES_KEPT_WARNING_CODE = 0x7000_0000;
     private static final int PROPERTY_IGNORED_WARNING_CODE = 0x7000_0010;
     private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(1);
-    /** Covers the time between the timestamp of a failure's log entry and its visibility. */
-    private static final Duration FAILURE_COMMIT_TIME = Duration.ofMillis(250);
 
     /** The JSON tree of columns takes this many times their heap. */
     private static final int COLUMN_TREE_FACTOR = 8;
@@ -179,6 +178,7 @@ final class StatementEndpoints {
             return answerSubmission(call, queryId);
         }
         if (mustAwaitSubmitter(call, initialStatus)) {
+            recordRequestIfPermitted(call, initialStatus);
             // Clients do not pause between polls.
             Thread.sleep(MAX_POLL_WAIT);
             return createPollReply(call, initialStatus);
@@ -193,18 +193,31 @@ final class StatementEndpoints {
         return reply;
     }
 
-    /** Only its submitter starts a query: a gateway may have told it that the query has failed, or a restored store may have repeated it. */
+    /**
+     * Only its submitter starts a query, or begins the commit of a write that is not detached. A gateway may have told it that the query
+     * has failed, a restored store may have repeated the query, or it may have left and submitted the write again.
+     */
     private static boolean mustAwaitSubmitter(HttpCall call, QueryStatus status) {
         return getReaderId(call) != Delivery.SUBMITTER_READER_ID
-                && QuerySummary.UNPOLLED_REASON.equals(status.waitReason());
+                && (QuerySummary.UNPOLLED_REASON.equals(status.waitReason())
+                        || (status.effect() != StatementEffect.NONE
+                                && status.result() == null
+                                && status.failure() == null
+                                && !SessionProperties.getValue(status.session(), SessionProperties.DETACHED)));
     }
 
-    HttpReply recordHeartbeat(HttpCall call) throws InterruptedException {
-        QueryStatus status = authorizeRequest(call);
-        if (!mustAwaitSubmitter(call, status)) {
+    /** A query that only its submitter can continue must time out without it. One that is not planned yet may be a read. */
+    private void recordRequestIfPermitted(HttpCall call, QueryStatus status) throws InterruptedException {
+        if (!mustAwaitSubmitter(call, status)
+                || (status.effect() == StatementEffect.UNKNOWN
+                        && !QuerySummary.UNPOLLED_REASON.equals(status.waitReason()))) {
             openResults.add(status.queryId());
             ServiceCalls.await(service.touch(status.queryId()));
         }
+    }
+
+    HttpReply recordHeartbeat(HttpCall call) throws InterruptedException {
+        recordRequestIfPermitted(call, authorizeRequest(call));
         return HttpReply.ofStatus(HttpStatus.OK_200);
     }
 
@@ -248,13 +261,17 @@ final class StatementEndpoints {
     }
 
     private QueryStatus awaitSubmission(QueryId queryId) throws InterruptedException {
-        Duration maxWait = MAX_POLL_WAIT.plus(FAILURE_COMMIT_TIME);
-        QueryStatus status = ServiceCalls.await(service.start(queryId, maxWait));
-        Duration remaining = maxWait.minusMillis(status.millisSinceStart());
+        Duration remaining = MAX_POLL_WAIT;
         // A new leader answers its first poll of a query at once.
-        return status.failure() == null && status.result() == null && remaining.isPositive()
-                ? ServiceCalls.await(service.start(queryId, remaining))
-                : status;
+        while (remaining.isPositive()) {
+            QueryStatus status = ServiceCalls.await(service.start(queryId, remaining));
+            if (status.failure() != null || status.result() != null) {
+                return status;
+            }
+            remaining = MAX_POLL_WAIT.minusMillis(status.millisSinceStart());
+        }
+        // A failure with an earlier timestamp may not be committed yet.
+        return ServiceCalls.await(service.getStatusAfterBarrier(queryId));
     }
 
     private HttpReply createPollReply(HttpCall call, QueryStatus status) throws InterruptedException {

@@ -85,6 +85,11 @@ final class SchedulerQueryService implements QueryService {
     }
 
     @Override
+    public CompletableFuture<QueryStatus> getStatusAfterBarrier(QueryId queryId) {
+        return callLeader(requests -> requests.getStatusAfterBarrier(queryId));
+    }
+
+    @Override
     public CompletableFuture<QueryStatus> start(QueryId queryId, Duration maxWait) {
         return callLeader(requests -> {
             requests.watchResult(queryId, object -> {

@@ -41,6 +41,7 @@ public enum StandardErrorCode implements ErrorCode {
     TYPE_MISMATCH(58, USER_ERROR),
     INVALID_LITERAL(59, USER_ERROR),
     INVALID_ARGUMENTS(76, USER_ERROR),
+    INVALID_PARAMETER_USAGE(80, USER_ERROR),
     MERGE_TARGET_ROW_MULTIPLE_MATCHES(119, USER_ERROR),
     GENERIC_INTERNAL_ERROR(65536, INTERNAL_ERROR),
     /** Trino has no such code. It is not retryable, since another attempt would fail on the same record. */

@@ -82,6 +82,9 @@ public final class CancellationSender {
             // The cluster's reply is final for a write, which must not depend on the store.
             boolean isWrite = mover.isLiveWrite(queryId);
             HttpReply reply = sendToCluster(cancellation, request, deadline);
+            if (!isWrite && reply.status() == HttpStatus.NO_CONTENT_204) {
+                reads.removeReadDurably(queryId, HttpFields.EMPTY);
+            }
             if (isWrite
                     || reply.headers().contains(ProtocolHeaders.EFFECT, StatementEffect.CHANGE.name())
                     || mover.isOwnerConfirmed(queryId)) {
@@ -131,7 +134,6 @@ public final class CancellationSender {
         boolean stopped = reply.status() == HttpStatus.NO_CONTENT_204;
         if (stopped) {
             queue.onQueryEnded(cluster, queryId);
-            reads.removeRead(queryId, HttpFields.EMPTY);
         }
         // A refused kill gives up the result of a committed write, but not that of one that is still committing.
         if (cancellation.isKill() && (stopped || (reply.status() == HttpStatus.CONFLICT_409 && !unfinished))) {

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
+import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.StoreUnavailableException;
@@ -42,13 +43,15 @@ public final class LateCancellations implements AutoCloseable {
     private record Report(QuerySummary summary) {}
 
     private final Database database;
+    private final ClusterRegistry clusters;
     private final Duration retention;
     private final Map<QueryId, Boolean> recordedIds = createBoundedMap();
     private final Map<QueryId, Long> unsavedEpochMillis = createBoundedMap();
     private final Map<QueryId, String> unwarnedUsers = createBoundedMap();
     private final PeriodicTask writer;
 
-    public LateCancellations(Configuration configuration, Database database) {
+    public LateCancellations(Configuration configuration, Database database, ClusterRegistry clusters) {
+        this.clusters = clusters;
         this.database = database;
         retention = configuration.get(GatewayConfig.HISTORY_RETENTION);
         writer = new PeriodicTask("save-late-cancellations", SAVE_INTERVAL, this::saveRecords).start();
@@ -123,7 +126,7 @@ public final class LateCancellations implements AutoCloseable {
     private void saveRecords() {
         unsavedEpochMillis.forEach((queryId, epochMillis) -> {
             database.update(
-                    "DELETE FROM late_cancellation WHERE refused_millis < ?", epochMillis - retention.toMillis());
+                    "DELETE FROM late_cancellation WHERE refused_millis < ?", clusters.getExpiryEpochMillis(retention));
             database.update(
                     "INSERT INTO late_cancellation (query_id, refused_millis) VALUES (?, ?) ON CONFLICT (query_id) DO NOTHING",
                     queryId.value(),

@@ -12,6 +12,7 @@ import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.SearchText;
+import dev.bobbin.gateway.transfer.MovableReads;
 import dev.bobbin.gateway.transfer.ReadMover;
 import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
@@ -31,11 +32,14 @@ public final class QueryApi {
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1000;
 
+    private record Report(QuerySummary summary) {}
+
     private final ClusterRegistry clusters;
     private final QueryHistory history;
     private final QueryQueue queue;
     private final QueryCanceler canceler;
     private final ReadMover mover;
+    private final MovableReads reads;
     private final LateCancellations lateCancellations;
 
     public QueryApi(
@@ -44,7 +48,9 @@ public final class QueryApi {
             QueryQueue queue,
             QueryCanceler canceler,
             ReadMover mover,
+            MovableReads reads,
             LateCancellations lateCancellations) {
+        this.reads = reads;
         this.mover = mover;
         this.lateCancellations = lateCancellations;
         this.canceler = canceler;
@@ -134,6 +140,7 @@ public final class QueryApi {
                 ? ApiRoutes.forward(cluster.get(), createRequest("GET", queryId.value(), principal))
                 : createNotFoundReply(queryId);
         if (reply.status() == HttpStatus.OK_200) {
+            reads.removeIfFailed(reply.parseJson(Report.class).summary());
             return history.restoreSql(queryId, reply);
         }
         if (reply.status() != HttpStatus.NOT_FOUND_404 && reply.status() != HttpStatus.SERVICE_UNAVAILABLE_503) {

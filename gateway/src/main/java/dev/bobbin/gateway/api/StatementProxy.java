@@ -27,8 +27,10 @@ import dev.bobbin.gateway.security.Authenticator;
 import dev.bobbin.gateway.security.CredentialReceipts;
 import dev.bobbin.gateway.security.PollingClient;
 import dev.bobbin.gateway.security.Principal;
+import dev.bobbin.gateway.store.CorruptRecordException;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.transfer.OutageMonitor;
+import dev.bobbin.gateway.transfer.ReadClassifier;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.ContentEncoding;
 import dev.bobbin.http.Endpoint;
@@ -45,6 +47,7 @@ import dev.bobbin.http.protocol.SegmentOptions;
 import dev.bobbin.http.protocol.ServerInfo;
 import dev.bobbin.http.protocol.StatementEffect;
 import dev.bobbin.http.protocol.StatementResponse;
+import dev.bobbin.http.protocol.StatementText;
 import dev.bobbin.http.protocol.SubmissionTokens;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -343,7 +346,24 @@ public final class StatementProxy {
                 && (!outages.mayBeLost(cluster) || movedQueries.isAwaitingMove(poll, cluster))) {
             outage = Duration.ZERO;
         }
-        return createHoldReply(call, state, outage, GatewayErrorCode.CLUSTER_UNAVAILABLE, reason, pollUri);
+        ErrorCode timeoutCode = outage.compareTo(failoverTimeout) > 0 && isKnownRead(cluster, poll.queryId())
+                ? GatewayErrorCode.CLUSTER_UNAVAILABLE
+                : GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN;
+        return createHoldReply(call, state, outage, timeoutCode, reason, pollUri);
+    }
+
+    /** Any other statement may have committed, or may commit when its cluster returns. */
+    private boolean isKnownRead(Cluster cluster, QueryId queryId) {
+        try {
+            return cluster.getLiveQueries()
+                    .find(queryId)
+                    .or(() -> history.find(queryId))
+                    .map(query -> StatementText.splitText(query.sql()))
+                    .filter(parts -> ReadClassifier.isRead(parts.sql(), parts.preparedStatements()))
+                    .isPresent();
+        } catch (StoreUnavailableException | CorruptRecordException _) {
+            return false;
+        }
     }
 
     private HttpReply createWaitReply(HttpCall call, String state, String reason, String nextUri) {
@@ -542,11 +562,13 @@ public final class StatementProxy {
     private HttpReply createHoldReply(
             HttpCall call, String state, Duration outage, ErrorCode timeoutCode, String reason, String nextUri) {
         if (outage.compareTo(failoverTimeout) > 0) {
+            String message = "%s: the outage of %d s exceeds %s"
+                    .formatted(reason, outage.toSeconds(), GatewayConfig.FAILOVER_TIMEOUT.name());
+            if (timeoutCode == GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN) {
+                message += ". The outcome is unknown: the statement may still take effect";
+            }
             return relay(new StatementResponse(getBaseUri(call), call.getQueryId(), state)
-                    .fail(Failure.of(
-                            timeoutCode,
-                            "%s: the outage of %d s exceeds %s. The outcome is unknown: the statement may still take effect"
-                                    .formatted(reason, outage.toSeconds(), GatewayConfig.FAILOVER_TIMEOUT.name()))));
+                    .fail(Failure.of(timeoutCode, message)));
         }
         heldPolls.increment();
         return createWaitReply(call, state, reason, nextUri);

@@ -69,6 +69,7 @@ public final class Cluster implements AutoCloseable {
     private volatile ClusterDefinition definition;
     private volatile boolean lost;
     private volatile long listingRequestEpochMillis;
+    private volatile long listedEpochMillis;
     /** The queries of the latest listing that are live or have an unread result. */
     private volatile List<QueryId> listedBlockingIds = List.of();
 
@@ -187,6 +188,11 @@ public final class Cluster implements AutoCloseable {
         return System.currentTimeMillis() - listingRequestEpochMillis < MAX_LISTING_AGE.toMillis();
     }
 
+    /** Returns the time of the leader's clock in the latest listing, or 0 before the first. */
+    long getListedEpochMillis() {
+        return listedEpochMillis;
+    }
+
     public boolean hasListing() {
         return firstListing.getCount() == 0;
     }
@@ -300,6 +306,7 @@ public final class Cluster implements AutoCloseable {
         listedTerm = report.get().term();
         endedSinceEpochMillis = listingEpochMillis - LISTING_OVERLAP.toMillis();
         listingRequestEpochMillis = requestEpochMillis;
+        listedEpochMillis = listingEpochMillis;
         synchronizeDrain(listing.draining());
     }
 

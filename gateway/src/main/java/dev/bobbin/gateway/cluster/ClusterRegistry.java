@@ -2,6 +2,7 @@ package dev.bobbin.gateway.cluster;
 
 import com.google.common.collect.Maps;
 import dev.bobbin.gateway.util.Deadline;
+import dev.bobbin.gateway.util.JumpFilteredClock;
 import dev.bobbin.http.InternalHttpClient;
 import dev.bobbin.http.protocol.QuerySummary;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The clusters that this gateway is connected to. */
@@ -26,6 +28,8 @@ public final class ClusterRegistry implements AutoCloseable {
     private final Path dataDirectory;
     private final InternalHttpClient client;
     private final List<Consumer<QuerySummary>> stateListeners = new CopyOnWriteArrayList<>();
+    private final JumpFilteredClock clock =
+            new JumpFilteredClock(System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     private volatile SortedMap<String, Cluster> clusters = new TreeMap<>();
     private volatile Deadline definitionExpiry = Deadline.after(Duration.ZERO);
 
@@ -52,6 +56,16 @@ public final class ClusterRegistry implements AutoCloseable {
     /** Returns the clusters in the order of their IDs. */
     public Collection<Cluster> getAll() {
         return clusters.values();
+    }
+
+    /**
+     * Returns the time before which a record has outlived {@code retention}. A wrong clock must delete nothing, so this gateway's clock
+     * counts only without its recent jumps ahead, and up to the latest time that a cluster has reported.
+     */
+    public long getExpiryEpochMillis(Duration retention) {
+        long listedEpochMillis =
+                getAll().stream().mapToLong(Cluster::getListedEpochMillis).max().orElse(0);
+        return Math.min(clock.getEpochMillis(), listedEpochMillis) - retention.toMillis();
     }
 
     /** Records that the definitions are those of a read of the store that began {@code age} ago. */

@@ -132,6 +132,10 @@ public final class LiveQueryTracker {
         return blockedStarts.asMap().values().stream().filter(users).count();
     }
 
+    public synchronized Optional<QuerySummary> find(QueryId queryId) {
+        return Optional.ofNullable(queries.get(queryId));
+    }
+
     public synchronized boolean contains(QueryId queryId) {
         return queries.containsKey(queryId);
     }

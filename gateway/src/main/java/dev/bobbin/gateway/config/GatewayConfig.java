@@ -31,7 +31,7 @@ public final class GatewayConfig {
     public static final ConfigKey<Duration> FAILOVER_TIMEOUT = ConfigKey.ofDuration(
             "gateway.failover-timeout",
             "5m",
-            "How long a cluster may be without a leader before its reads without rows move, and other clients get CLUSTER_UNAVAILABLE.");
+            "How long a cluster may be without a leader before its reads without rows move, and other clients get CLUSTER_UNAVAILABLE or COMMIT_OUTCOME_UNKNOWN.");
     public static final ConfigKey<Duration> DRAIN_TIMEOUT = ConfigKey.ofDuration(
             "gateway.drain-timeout", "30s", "How long a stopping gateway lets open requests finish.");
     public static final ConfigKey<Integer> QUEUE_CAPACITY = ConfigKey.ofInteger(

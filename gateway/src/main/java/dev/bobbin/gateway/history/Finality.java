@@ -8,11 +8,16 @@ enum Finality {
     LIVE,
     /** A gateway has concluded that the cluster forgot the query. Another may still have seen its end. */
     OUTCOME_UNKNOWN,
-    ENDED;
+    ENDED,
+    /** The query is a second registration of a statement, and is omitted from searches, the usage and the events. */
+    WITHDRAWN;
 
     static Finality of(QuerySummary query) {
         if (!query.hasEnded()) {
             return LIVE;
+        }
+        if (HistoryStore.isWithdrawn(query)) {
+            return WITHDRAWN;
         }
         return GatewayErrorCode.QUERY_OUTCOME_UNKNOWN.name().equals(query.errorName()) ? OUTCOME_UNKNOWN : ENDED;
     }

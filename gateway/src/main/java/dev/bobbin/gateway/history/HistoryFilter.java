@@ -31,7 +31,8 @@ public record HistoryFilter(
     /** @param textMatchesInStore whether the store has found {@code text} in the whole SQL, of which the summary has only a prefix */
     boolean matches(QuerySummary query, boolean textMatchesInStore) {
         String queryId = query.queryId().value();
-        return (requiredOwner == null || requiredOwner.equals(query.user()))
+        return !HistoryStore.isWithdrawn(query)
+                && (requiredOwner == null || requiredOwner.equals(query.user()))
                 && (user == null || user.equalsIgnoreCase(query.user()))
                 && (clusterId == null || clusterId.equals(query.queryId().getClusterId()))
                 && (state == null || state.equals(query.state()))

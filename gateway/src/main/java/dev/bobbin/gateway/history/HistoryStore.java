@@ -15,7 +15,7 @@ import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The table of queries with their owning clusters. The row of an ended query changes only if its outcome was unknown. */
+/** The table of queries with their owning clusters. The row of an ended query changes only if its outcome was unknown, or it is withdrawn. */
 public final class HistoryStore {
     private static final String SELECT = "SELECT query_id, summary_json FROM query_history WHERE ";
     private static final Database.RowMapper<QuerySummary> SUMMARY_MAPPER =
@@ -42,6 +42,10 @@ public final class HistoryStore {
     /** No text of a user matches the pattern, because JSON escapes the quotes inside a string. */
     private static String createErrorPattern(String errorName) {
         return "%\"errorName\":\"" + errorName + "\"%";
+    }
+
+    public static boolean isWithdrawn(QuerySummary query) {
+        return GatewayErrorCode.REGISTRATION_WITHDRAWN.name().equals(query.errorName());
     }
 
     /** Returns the statements that add an ended query unless it has a row. */
@@ -97,7 +101,11 @@ public final class HistoryStore {
                 json,
                 database.computeChecksum(json),
                 id,
-                Finality.of(query) == Finality.ENDED ? UNKNOWN_OUTCOME_PATTERN : ""
+                switch (Finality.of(query)) {
+                    case LIVE, OUTCOME_UNKNOWN -> "";
+                    case ENDED -> UNKNOWN_OUTCOME_PATTERN;
+                    case WITHDRAWN -> "%";
+                }
             });
         }
         database.updateAll(INSERT, inserts);

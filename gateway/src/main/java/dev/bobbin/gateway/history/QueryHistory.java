@@ -176,8 +176,9 @@ public final class QueryHistory implements AutoCloseable {
         flushBuffer();
         if (nextCleanup.hasPassed()) {
             long now = System.currentTimeMillis();
-            store.deleteEndedBefore(now - retention.toMillis());
-            reports.deleteEndedBefore(now - retention.toMillis());
+            long expiryEpochMillis = clusters.getExpiryEpochMillis(retention);
+            store.deleteEndedBefore(expiryEpochMillis);
+            reports.deleteEndedBefore(expiryEpochMillis);
             Deadline deadline = Deadline.after(MAX_RECONCILIATION_TIME);
             for (QuerySummary query : store.listUnended(now - MIN_UNKNOWN_QUERY_AGE.toMillis())) {
                 if (!deadline.hasPassed()) {

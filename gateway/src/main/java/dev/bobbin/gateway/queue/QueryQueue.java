@@ -425,7 +425,7 @@ public final class QueryQueue implements AutoCloseable {
             }
         }
         if (nextCleanup.hasPassed()) {
-            store.deleteResolvedBefore(System.currentTimeMillis() - OUTCOME_RETENTION.toMillis());
+            store.deleteResolvedBefore(clusters.getExpiryEpochMillis(OUTCOME_RETENTION));
             nextCleanup = Deadline.after(CLEANUP_INTERVAL);
         }
         if (rowFailure != null) {
@@ -441,7 +441,7 @@ public final class QueryQueue implements AutoCloseable {
                 // The cluster answers with the started query or a canceled one.
                 if (dispatcher.dispatchToOwner(ownerId.get(), () -> claimStatement(query.queryId()))
                         instanceof DispatchResult.Answered answered) {
-                    resolveQuery(query, createOutcome(answered.reply(), false));
+                    resolveQuery(query, createOutcome(answered.reply(), false), true);
                 }
                 return;
             }
@@ -536,14 +536,15 @@ public final class QueryQueue implements AutoCloseable {
     private void announceAndResolve(QueuedQueryHandle query, QueueOutcome outcome) throws InterruptedException {
         Optional<Cluster> cluster = findCluster(outcome);
         if (cluster.isEmpty() || ownerLookup.announceRegistration(query, cluster.get())) {
-            resolveQuery(query, outcome);
+            resolveQuery(query, outcome, outcome.mayHaveRun() != null);
         } else {
             // The next pass gives the statement to the cluster that has its tombstone.
-            cancelRegistration(outcome);
+            cancelRegistration(query, outcome, outcome.mayHaveRun() != null);
         }
     }
 
-    private void resolveQuery(QueuedQueryHandle query, QueueOutcome outcome) throws InterruptedException {
+    private void resolveQuery(QueuedQueryHandle query, QueueOutcome outcome, boolean mayHaveStarted)
+            throws InterruptedException {
         if (store.setOutcome(query.queryId(), outcome)) {
             LOG.info(
                     "Query {} leaves the queue as {}",
@@ -556,7 +557,7 @@ public final class QueryQueue implements AutoCloseable {
             if (!store.findOutcome(query.queryId())
                     .map(QueueOutcome::clusterQueryId)
                     .equals(Optional.ofNullable(outcome.clusterQueryId()))) {
-                cancelRegistration(outcome);
+                cancelRegistration(query, outcome, mayHaveStarted);
             }
             adoptOutcome(query);
         }
@@ -588,11 +589,16 @@ public final class QueryQueue implements AutoCloseable {
         return true;
     }
 
-    private void cancelRegistration(QueueOutcome outcome) throws InterruptedException {
+    /** @param mayHaveStarted whether the cluster may have answered with a query that ran before a restore of the store */
+    private void cancelRegistration(QueuedQueryHandle query, QueueOutcome outcome, boolean mayHaveStarted)
+            throws InterruptedException {
         QueryId queryId = outcome.clusterQueryId();
         Optional<Cluster> cluster = findCluster(outcome);
         if (queryId != null && cluster.isPresent()) {
             cluster.get().getLiveQueries().remove(queryId);
+            if (!mayHaveStarted) {
+                store.withdrawRegistration(query.summarize(null), queryId);
+            }
             var _ = cluster.get().getLeader().send(outcome.createCancelRequest(), Deadline.after(CANCEL_TIMEOUT));
         }
     }

@@ -2,7 +2,9 @@ package dev.bobbin.gateway.queue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.history.HistoryStore;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.StoreUnavailableException;
@@ -106,6 +108,15 @@ public final class QueueStore {
         return callWithTimeout(() -> database.updateWithDependents(
                 List.of(createOutcomeUpdate(summary.queryId(), outcome)),
                 HistoryStore.createInserts(database, summary)));
+    }
+
+    /** Keeps the query {@code clusterQueryId}, which never starts, from counting as a second run of {@code query}. */
+    void withdrawRegistration(QuerySummary query, QueryId clusterQueryId) {
+        new HistoryStore(database)
+                .save(List.of(query.withQueryId(clusterQueryId)
+                        .withFailure(Failure.of(
+                                GatewayErrorCode.REGISTRATION_WITHDRAWN,
+                                "The query never started. Its statement is query " + query.queryId()))));
     }
 
     private static Database.Update createOutcomeUpdate(QueryId queryId, QueueOutcome outcome) {

@@ -53,7 +53,7 @@ public final class Dispatcher {
     /** Is told of each registration before its client is. */
     @FunctionalInterface
     public interface RegistrationListener {
-        void onRegistered(QueryId queryId, ClientStatement statement, HttpReply reply);
+        void onRegistered(QueryId queryId, ClientStatement statement, HttpReply reply) throws InterruptedException;
     }
 
     private final ClusterRegistry clusters;
@@ -286,7 +286,9 @@ public final class Dispatcher {
                             .formatted(cluster.getId(), e.getMessage()),
                     e);
         }
-        reply.map(value -> value.headers().get(ProtocolHeaders.QUERY_ID)).ifPresent(queryId -> {
+        String queryId = reply.map(value -> value.headers().get(ProtocolHeaders.QUERY_ID))
+                .orElse(null);
+        if (queryId != null) {
             QuerySummary query =
                     QuerySummary.ofQueued(new QueryId(queryId), statement.session(), statement.sql(), null);
             cluster.getLiveQueries().add(query);
@@ -297,7 +299,7 @@ public final class Dispatcher {
             LOG.info("Query {} of user {} is registered with cluster {}", queryId, query.user(), cluster.getId());
             registry.counter("bobbin.gateway.routed.queries", "cluster", cluster.getId())
                     .increment();
-        });
+        }
         return reply;
     }
 

@@ -10,6 +10,7 @@ import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.Dispatcher;
+import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.store.StoredJson;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpFields;
@@ -50,6 +52,9 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
     /** Bounds the rows of a cluster that was removed. */
     private static final Duration RETENTION = Duration.ofDays(30);
 
+    private static final Duration DELETION_TIMEOUT = Duration.ofSeconds(1);
+    private static final String DELETE = "DELETE FROM movable_read WHERE query_id = ? AND ? IN ('', user_name)";
+
     private static final int MAX_UNSAVED_ID_COUNT = 20_000;
     private static final int REGISTRATION_OVERHEAD_BYTES = 2048;
 
@@ -70,6 +75,7 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
 
     private final Database database;
     private final ClusterRegistry clusters;
+    private final Function<String, HttpFields> ownerHeadersByUser;
     private final Map<QueryId, Registration> registrations = Caffeine.newBuilder()
             .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
             .executor(Runnable::run)
@@ -93,15 +99,17 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
     private Map<String, List<QueryId>> previousListings = Map.of();
     private Deadline nextCleanup = Deadline.after(CLEANUP_DELAY);
 
-    public MovableReads(Database database, ClusterRegistry clusters) {
+    /** @param ownerHeadersByUser returns the headers that restrict a request to the queries that a user may kill */
+    public MovableReads(Database database, ClusterRegistry clusters, Function<String, HttpFields> ownerHeadersByUser) {
+        this.ownerHeadersByUser = ownerHeadersByUser;
         this.database = database;
         this.clusters = clusters;
         writer = new PeriodicTask("save-movable-reads", INTERVAL, () -> writeChanges(false)).start();
         clusters.addStateListener(this::removeIfFailed);
     }
 
-    /** No gateway relays the error of a read without a client, and {@code kill_query} runs in the cluster. A move would undo that failure. */
-    private void removeIfFailed(QuerySummary query) {
+    /** No gateway relays the error of a read without a client. A move would undo that failure. */
+    public void removeIfFailed(QuerySummary query) {
         if (query.state().equals("FAILED")) {
             removeRead(query.queryId(), HttpFields.EMPTY);
         }
@@ -116,7 +124,15 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
     }
 
     @Override
-    public void onRegistered(QueryId queryId, ClientStatement statement, HttpReply reply) {
+    public void onRegistered(QueryId queryId, ClientStatement statement, HttpReply reply) throws InterruptedException {
+        // The cluster runs this call, and can be lost before a listing shows its effect.
+        Optional<QueryId> killTarget = RuntimeProcedure.KILL_QUERY.findQueryId(
+                statement.sql(), statement.session().preparedStatements());
+        if (killTarget.isPresent()) {
+            removeReadDurably(
+                    killTarget.get(),
+                    ownerHeadersByUser.apply(statement.session().user()));
+        }
         // Two gateways can get the same registration for a statement that has waited in the queue.
         if (!statement.hasHeader(ProtocolHeaders.CANCELLATION_KEYS)) {
             unsavedIds.add(queryId);
@@ -150,6 +166,20 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
             Removal removal = new Removal(queryId, requiredOwner);
             removals.add(removal);
             recentRemovals.add(removal);
+        }
+    }
+
+    /** Like {@link #removeRead}, but waits briefly for the store, so that the removal outlasts this gateway. */
+    public void removeReadDurably(QueryId queryId, HttpFields ownerHeaders) throws InterruptedException {
+        removeRead(queryId, ownerHeaders);
+        if (mayBeSaved(queryId)) {
+            String requiredOwner = Strings.nullToEmpty(ownerHeaders.get(ProtocolHeaders.REQUIRED_OWNER));
+            try {
+                var _ = Deadline.after(DELETION_TIMEOUT)
+                        .awaitResult(() -> database.update(DELETE, queryId.value(), requiredOwner));
+            } catch (StoreUnavailableException _) {
+                // The writer repeats the removal.
+            }
         }
     }
 
@@ -192,7 +222,7 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
             listSavedBefore(System.currentTimeMillis() - CLEANUP_DELAY.toMillis()).stream()
                     .filter(createEndedFilter())
                     .forEach(queryId -> removals.add(new Removal(queryId, "")));
-            listSavedBefore(System.currentTimeMillis() - RETENTION.toMillis())
+            listSavedBefore(clusters.getExpiryEpochMillis(RETENTION))
                     .forEach(queryId -> removals.add(new Removal(queryId, "")));
             nextCleanup = Deadline.after(CLEANUP_DELAY);
         }
@@ -205,7 +235,7 @@ public final class MovableReads implements Dispatcher.RegistrationListener, Auto
         }
         List<Removal> batch = List.copyOf(removals);
         database.updateAll(
-                "DELETE FROM movable_read WHERE query_id = ? AND ? IN ('', user_name)",
+                DELETE,
                 batch.stream()
                         .sorted(Comparator.comparing(Removal::queryId))
                         .<@Nullable Object[]>map(

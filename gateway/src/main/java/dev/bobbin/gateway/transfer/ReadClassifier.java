@@ -9,7 +9,7 @@ import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
 
 /** Recognizes the statements that change nothing by their first tokens. Any statement that it does not recognize counts as a write. */
-final class ReadClassifier {
+public final class ReadClassifier {
     private static final int PREFIX_TOKEN_COUNT = 4;
     private static final Set<Integer> QUERY_KEYWORDS = Set.of(
             SqlBaseLexer.SELECT,
@@ -36,7 +36,7 @@ final class ReadClassifier {
 
     private ReadClassifier() {}
 
-    static boolean isRead(String sql, Map<String, String> preparedStatements) {
+    public static boolean isRead(String sql, Map<String, String> preparedStatements) {
         List<Token> tokens = readPrefix(sql);
         if (tokens.getFirst().getType() != SqlBaseLexer.EXECUTE) {
             return isQuery(tokens);

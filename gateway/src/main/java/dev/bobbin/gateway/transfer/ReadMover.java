@@ -196,7 +196,7 @@ public final class ReadMover implements AutoCloseable {
     }
 
     private void completeTransfers() throws InterruptedException {
-        store.refreshTransfers();
+        store.refreshTransfers(clusters);
         List<Transfer> transfers = store.listKnownTransfers();
         if (transfers.isEmpty()) {
             return;

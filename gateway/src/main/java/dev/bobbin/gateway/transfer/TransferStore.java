@@ -2,6 +2,7 @@ package dev.bobbin.gateway.transfer;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.store.StoredJson;
@@ -75,7 +76,7 @@ final class TransferStore implements TransferProtocol.Records {
     }
 
     /** Loads the other gateways' transfers, and deletes the expired ones. Only one thread may call this. */
-    void refreshTransfers() {
+    void refreshTransfers(ClusterRegistry clusters) {
         TableVersion version = database.query(
                         "SELECT COUNT(*), MIN(moved_millis) FROM query_transfer",
                         row -> new TableVersion(row.getLong(1), row.getLong(2)))
@@ -85,7 +86,7 @@ final class TransferStore implements TransferProtocol.Records {
             database.query(SELECT, MAPPER).forEach(this::addKnownTransfer);
             loadedVersion = version;
         }
-        long expiryEpochMillis = System.currentTimeMillis() - RETENTION.toMillis();
+        long expiryEpochMillis = clusters.getExpiryEpochMillis(RETENTION);
         if (version.rowCount() > 0 && version.oldestEpochMillis() < expiryEpochMillis) {
             database.update("DELETE FROM query_transfer WHERE moved_millis < ?", expiryEpochMillis);
         }

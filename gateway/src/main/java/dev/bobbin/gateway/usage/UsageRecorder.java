@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.usage;
 
+import dev.bobbin.gateway.history.HistoryStore;
 import dev.bobbin.gateway.history.QueryReport;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.http.protocol.QuerySummary;
@@ -64,7 +65,7 @@ final class UsageRecorder {
             CompletedQuery query = pending.recorded()
                     ? null
                     : CompletedQuery.find(database, pending.queryId()).orElse(null);
-            if (query == null) {
+            if (query == null || HistoryStore.isWithdrawn(query.summary())) {
                 continue;
             }
             updates.add(createUsageInsert(query));

@@ -47,7 +47,7 @@ public final class UsageService implements AutoCloseable {
                         .flatMap(cluster -> cluster.getLeader().findReport().stream())
                         .forEach(report -> sampler.addSample(report, System.currentTimeMillis()))));
         tasks.add(new PeriodicTask("save-samples", SAVE_INTERVAL, () -> {
-            recorder.deleteRowsBefore(System.currentTimeMillis() - retention.toMillis());
+            recorder.deleteRowsBefore(clusters.getExpiryEpochMillis(retention));
             sampler.saveSamples();
         }));
         sinksByName.forEach((name, sink) -> {

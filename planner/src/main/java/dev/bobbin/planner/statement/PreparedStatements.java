@@ -1,8 +1,8 @@
 package dev.bobbin.planner.statement;
 
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_PARAMETER_USAGE;
 import static dev.bobbin.planner.metadata.MetadataRows.createColumns;
 import static dev.bobbin.planner.metadata.MetadataRows.createRow;
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PARAMETER_USAGE;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 import static java.util.Objects.requireNonNull;
 

@@ -9,6 +9,7 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -143,5 +144,52 @@ class GatewayConsistencyTest {
                 .getQuery(submission)
                 .finish(Optional.of(Failure.of(StandardErrorCode.EXCEEDED_TIME_LIMIT, "Time limit")));
         assertThat(client.poll(submission).path("data")).isEqualTo(rows);
+    }
+
+    @Test
+    void repeatsTheIdPageOfASubmissionWhoseFailureIsCommittedLate() {
+        JsonNode submission = client.post("CALL system.runtime.submit_query('wait')");
+        ScriptedQuery query = deployment.getQuery(submission);
+        query.uncommittedFailure = Failure.of(StandardErrorCode.EXCEEDED_TIME_LIMIT, "Time limit");
+        JsonNode firstFetch = client.finish(submission);
+        query.commitLog();
+
+        assertThat(firstFetch.path("error")).isEqualTo(client.finish(submission).required("error"));
+    }
+
+    @Test
+    void anAttachedClientNeitherCommitsNorKeepsAWriteThatNeedsItsSubmitter() {
+        JsonNode write = client.poll(client.post("INSERT"));
+        ScriptedQuery query = deployment.getQuery(write);
+        Await.until(() -> client.poll(write).at("/stats/state").asString().equals("RUNNING"));
+        query.requestCount.set(0);
+
+        JsonNode attached =
+                client.poll(client.poll(client.post("CALL system.runtime.attach_query('%s')".formatted(getId(write)))));
+
+        assertThat(query.requestCount).hasValue(0);
+        query.finish(Optional.of(Failure.of(StandardErrorCode.ABANDONED_QUERY, "Abandoned")));
+        assertThat(RawClient.getErrorName(client.finish(attached))).isEqualTo("ABANDONED_QUERY");
+    }
+
+    @Test
+    void aGatewayWhoseClockIsAheadOfTheClustersKeepsTheHistory() throws InterruptedException {
+        deployment.clusters.forEach(
+                cluster -> cluster.clockOffsetMillis = -Duration.ofDays(1).toMillis());
+        String queryId = getId(client.finish(client.post("pages 1")));
+        Await.until(
+                () -> client.getJson("/api/v1/usage").at("/totals/queryCount").asInt() == 1);
+        deployment.clusters.forEach(ScriptedCluster::clearLog);
+        deployment.properties.put("gateway.history.retention", "1ms");
+
+        restartGateway(deployment.clusters);
+        // This covers two clean-ups of the history.
+        Thread.sleep(1500);
+
+        assertThat(client.getJson("/api/v1/queries?text=" + queryId)).hasSize(1);
+        assertThat(client.getJson("/api/v1/usage").at("/totals/queryCount").asInt())
+                .isEqualTo(1);
+        deployment.clusters.forEach(cluster -> cluster.clockOffsetMillis = 0);
+        Await.until(() -> client.getJson("/api/v1/queries?text=" + queryId).isEmpty());
     }
 }

@@ -108,9 +108,11 @@ class GatewayFailoverTest {
     @Test
     void failsQueryAfterFailoverTimeout() {
         start(Map.of("gateway.failover-timeout", "1s"));
-        JsonNode registered = client.post("pages 1");
+        JsonNode unclassified = client.post("pages 1");
+        JsonNode read = client.post("TABLE");
         cluster.setLeader(ScriptedCluster.NO_LEADER);
-        assertThat(getErrorName(client.finish(registered))).isEqualTo("CLUSTER_UNAVAILABLE");
+        assertThat(getErrorName(client.finish(unclassified))).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
+        assertThat(getErrorName(client.finish(read))).isEqualTo("CLUSTER_UNAVAILABLE");
     }
 
     @Test

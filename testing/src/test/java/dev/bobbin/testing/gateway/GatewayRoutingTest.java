@@ -9,7 +9,6 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.api.ClusterChange;
 import dev.bobbin.http.Json;
-import dev.bobbin.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -128,7 +127,6 @@ class GatewayRoutingTest {
     }
 
     @Test
-    @ExpectedFailure("canceled-queued-statement-counts-twice")
     void statementThatIsCanceledWhileItLeavesTheQueueHasOneEntry() {
         client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
         client.sendForJson("PUT", "/api/v1/clusters/c2/drain", "");
@@ -143,6 +141,10 @@ class GatewayRoutingTest {
                 () -> client.getJson("/api/v1/queries?state=FAILED").toString().contains(getId(marker)));
 
         assertThat(client.getJson("/api/v1/queries?text=wait")).hasSize(1);
+        Await.until(() ->
+                client.getJson("/api/v1/usage").required("queries").toString().contains(getId(marker)));
+        assertThat(client.getJson("/api/v1/usage").at("/totals/queryCount").asInt())
+                .isEqualTo(2);
     }
 
     @Test

@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Every statement starts in cluster c1, which is then lost. Each row of a scripted result names the cluster that has computed it. */
@@ -77,7 +79,7 @@ class LostClusterTest {
         source.setLeader(ScriptedCluster.NO_LEADER);
 
         assertThat(getErrorName(client.finish(withRows))).isEqualTo("CLUSTER_UNAVAILABLE");
-        assertThat(getErrorName(client.finish(write))).isEqualTo("CLUSTER_UNAVAILABLE");
+        assertThat(getErrorName(client.finish(write))).isEqualTo("COMMIT_OUTCOME_UNKNOWN");
         assertThat(client.poll(read).has("error"))
                 .as("The read waits while the other cluster is full")
                 .isFalse();
@@ -172,6 +174,33 @@ class LostClusterTest {
         deployment.getQuery(released).hasReader = false;
         finishAndAwaitListing(marker);
 
+        declareLost(source);
+        Await.until(() -> target.countStarted() > 0);
+
+        assertThat(target.queries.values())
+                .extracting(query -> query.sql)
+                .containsExactly(deployment.getQuery(running).sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReadWhoseEndIsReportedBeforeAnyListingDoesNotRunAgain(boolean isKilled) {
+        start(Map.of());
+        JsonNode ended = client.finish(client.post("CALL system.runtime.submit_query('TABLE ended')"));
+        JsonNode running = client.finish(client.post("CALL system.runtime.submit_query('TABLE running')"));
+        deployment.stopGateway("first");
+        client = deployment.startReadyGateway("second");
+        source.freezeListing();
+
+        if (isKilled) {
+            assertThat(client.finish(client.post("CALL system.runtime.kill_query('%s')".formatted(getId(ended))))
+                            .has("error"))
+                    .isFalse();
+        } else {
+            deployment.getQuery(ended).finish(Optional.of(Failure.of(StandardErrorCode.EXCEEDED_TIME_LIMIT, "Limit")));
+            assertThat(client.getJson("/api/v1/queries/" + getId(ended)).toString())
+                    .contains("EXCEEDED_TIME_LIMIT");
+        }
         declareLost(source);
         Await.until(() -> target.countStarted() > 0);
 

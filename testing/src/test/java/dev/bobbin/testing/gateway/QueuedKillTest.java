@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -30,10 +31,25 @@ class QueuedKillTest {
             "INVALID_ARGUMENTS",
             "EXECUTE IMMEDIATE 'CALL kill_query(?, ?)' USING '%s', 1",
             "TYPE_MISMATCH");
+    private static final Map<String, String> ERROR_NAMES_BY_UNBOUND_CALL = Map.of(
+            "EXECUTE IMMEDIATE 'CALL kill_query(?, ?)' USING '%s'",
+            "INVALID_PARAMETER_USAGE",
+            "EXECUTE IMMEDIATE 'CALL kill_query(?)' USING '%s', 'a'",
+            "INVALID_PARAMETER_USAGE",
+            "CALL kill_query('%s', ?)",
+            "INVALID_PARAMETER_USAGE",
+            "CALL kill_query('%s', 'a' || 1)",
+            "TYPE_MISMATCH",
+            "CALL kill_query('%s', CAST(1 / 0 AS varchar))",
+            "NOT_SUPPORTED",
+            "CALL kill_query('%s', no_such_column)",
+            "NOT_SUPPORTED");
     private static final List<String> VALID_CALLS = List.of(
             "CALL kill_query('%s', NULL)",
             "CALL kill_query('%s', VARCHAR 'm')",
             "CALL kill_query(varchar '%s')",
+            "CALL kill_query('%s', concat('by ', current_user, CAST(NULL AS varchar)))",
+            "EXECUTE IMMEDIATE 'CALL kill_query(?, ''a'' || ?)' USING '%s', 'b'",
             "CALL RUNTIME.kill_query(MESSAGE => 'a' || 'b', query_id => '%s')",
             "EXECUTE IMMEDIATE 'CALL system.runtime.kill_query(?, ?)' USING '%s', 'a'");
 
@@ -48,10 +64,11 @@ class QueuedKillTest {
 
             assertThat(getErrorName(client.post("CALL kill_query('%s')".formatted(getId(queued)))))
                     .isEqualTo("PROCEDURE_NOT_FOUND");
-            ERROR_NAMES_BY_CALL.forEach(
-                    (call, errorName) -> assertThat(getErrorName(runtimeClient.post(call.formatted(getId(queued)))))
+            Stream.of(ERROR_NAMES_BY_CALL, ERROR_NAMES_BY_UNBOUND_CALL)
+                    .forEach(calls -> calls.forEach((call, errorName) -> assertThat(
+                                    getErrorName(runtimeClient.post(call.formatted(getId(queued)))))
                             .as(call)
-                            .isEqualTo(errorName));
+                            .isEqualTo(errorName)));
             for (String call : VALID_CALLS) {
                 JsonNode target = client.post("pages 1");
                 assertThat(runtimeClient.post(call.formatted(getId(target))).has("error"))

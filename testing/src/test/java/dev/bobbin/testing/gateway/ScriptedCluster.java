@@ -54,8 +54,8 @@ final class ScriptedCluster implements AutoCloseable {
     final Map<String, ScriptedQuery> queriesByCancellationKey = new ConcurrentHashMap<>();
     final AtomicInteger misroutedCount = new AtomicInteger();
     final Map<QueryId, Long> gatewayWaitsMillis = Collections.synchronizedMap(new HashMap<>());
-    ;
 
+    volatile long clockOffsetMillis;
     volatile Failure refusal;
     volatile boolean draining;
     /** If set, the coordinators that an operator's change has made the members. */
@@ -69,6 +69,7 @@ final class ScriptedCluster implements AutoCloseable {
 
     private final List<ClientServer> servers = new ArrayList<>();
     private final AtomicInteger queryCount = new AtomicInteger();
+    private volatile List<QueryStatus> frozenListing;
     private volatile int leaderIndex;
     private volatile int pausedIndex = NO_LEADER;
     private volatile long term = 1;
@@ -118,6 +119,15 @@ final class ScriptedCluster implements AutoCloseable {
     /** Makes a coordinator accept requests and never answer them. */
     void pause(int index) {
         pausedIndex = index;
+    }
+
+    /** Makes every later listing repeat the present states, as if none had succeeded since. */
+    void freezeListing() {
+        frozenListing = listStatuses();
+    }
+
+    private List<QueryStatus> listStatuses() {
+        return queries.values().stream().map(ScriptedQuery::getStatus).toList();
     }
 
     /** Forgets every query and tombstone, as a cluster does whose data directories are emptied. */
@@ -213,8 +223,17 @@ final class ScriptedCluster implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<QueryStatus> getStatusAfterBarrier(QueryId queryId) {
+            return callQuery(queryId, query -> {
+                query.commitLog();
+                return completedFuture(query.getStatus());
+            });
+        }
+
+        @Override
         public CompletableFuture<QueryStatus> start(QueryId queryId, Duration maxWait) {
             return callQuery(queryId, query -> {
+                query.requestCount.incrementAndGet();
                 query.start();
                 return query.end
                         .copy()
@@ -265,7 +284,7 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<Long> getEpochMillis() {
-            return CompletableFuture.completedFuture(System.currentTimeMillis());
+            return CompletableFuture.completedFuture(System.currentTimeMillis() + clockOffsetMillis);
         }
 
         @Override
@@ -295,8 +314,8 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<List<QueryStatus>> listQueries() {
-            return callLeader(() -> completedFuture(
-                    queries.values().stream().map(ScriptedQuery::getStatus).toList()));
+            return callLeader(() ->
+                    completedFuture(Objects.requireNonNullElseGet(frozenListing, ScriptedCluster.this::listStatuses)));
         }
 
         @Override

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
 /**
@@ -40,6 +41,12 @@ final class ScriptedQuery {
     volatile String sql;
     final Session session;
     final CompletableFuture<Optional<Failure>> end = new CompletableFuture<>();
+    /** The number of polls that have counted as client requests. */
+    final AtomicInteger requestCount = new AtomicInteger();
+
+    /** If set, a failure that has the timestamp of the start, and that only {@link #commitLog} makes visible. */
+    volatile Failure uncommittedFailure;
+
     volatile boolean started;
     volatile boolean heartbeatReceived;
     volatile boolean cancelReceived;
@@ -86,6 +93,13 @@ final class ScriptedQuery {
         if (!end.isDone()) {
             endEpochMillis = System.currentTimeMillis();
             end.complete(failure);
+        }
+    }
+
+    synchronized void commitLog() {
+        if (uncommittedFailure != null && !end.isDone()) {
+            endEpochMillis = startEpochMillis;
+            end.complete(Optional.of(uncommittedFailure));
         }
     }
 

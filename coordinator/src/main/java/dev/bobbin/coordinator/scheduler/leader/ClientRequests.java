@@ -149,6 +149,10 @@ public final class ClientRequests {
         return handleRequest(queryId, this::respondWithStatus);
     }
 
+    public CompletableFuture<QueryStatus> getStatusAfterBarrier(QueryId queryId) {
+        return appendRecord(new Barrier()).thenCompose(_ -> getStatus(queryId));
+    }
+
     public CompletableFuture<QueryDetails> getDetails(QueryId queryId) {
         return handleRequest(queryId, (query, response) -> response.complete(reporter.createDetails(query)));
     }

@@ -1,6 +1,6 @@
 package dev.bobbin.planner.analyzer.scope;
 
-import static dev.bobbin.planner.syntax.SemanticErrorCode.INVALID_PARAMETER_USAGE;
+import static dev.bobbin.core.error.StandardErrorCode.INVALID_PARAMETER_USAGE;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.QUERY_HAS_TOO_MANY_STAGES;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
