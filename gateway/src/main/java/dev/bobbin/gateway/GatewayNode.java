@@ -95,10 +95,10 @@ public final class GatewayNode implements AutoCloseable {
         QueryHistory history = new QueryHistory(
                 historyStore, reports, historyBuffer, clusters, configuration.get(GatewayConfig.HISTORY_RETENTION));
         components.register(history::close);
-        UsageService usage = new UsageService(configuration, database, clusters);
-        components.register(usage::close);
         OutageMonitor outages = new OutageMonitor(configuration, database, clusters);
         components.register(outages::close);
+        UsageService usage = new UsageService(configuration, database, clusters, outages);
+        components.register(usage::close);
         MovableReads reads = new MovableReads(
                 database, clusters, user -> authenticator.getPrincipal(user).createOwnerHeaders());
         components.register(reads::close);

@@ -78,7 +78,8 @@ class ReleasedFilesTest {
         try (Database database = openDatabase()) {
             assertReleasedSettings(new SettingsStore(database).load());
             assertThat(new HistoryStore(database)
-                            .search(new HistoryFilter(null, null, null, null, null, null, Long.MAX_VALUE, "", 10)))
+                            .search(new HistoryFilter(
+                                    null, null, null, null, null, null, null, Long.MAX_VALUE, "", 10)))
                     .extracting(QuerySummary::sql)
                     .containsExactly(
                             "SELECT 'canceled'",
@@ -87,7 +88,7 @@ class ReleasedFilesTest {
                             "SELECT count(*) AS \"ZÜRICH\"\n  FROM tpch.tiny.nation");
             assertThat(new HistoryStore(database)
                             .search(new HistoryFilter(
-                                    null, null, null, null, null, " zürich\" From ", Long.MAX_VALUE, "", 10)))
+                                    null, null, null, null, null, " zürich\" From ", null, Long.MAX_VALUE, "", 10)))
                     .hasSize(1);
             QueueStore queue = new QueueStore(database);
             List<ClientStatement> waiting = queue.listWaiting().stream()

@@ -2,7 +2,10 @@ package dev.bobbin.coordinator.api;
 
 import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.http.Json;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,5 +29,12 @@ public record QueryResult(
     public QueryResult(
             List<Column> columns, long pageCount, @Nullable String updateType, @Nullable SessionUpdate sessionUpdate) {
         this(columns, pageCount, updateType, sessionUpdate, List.of(), false, 0);
+    }
+
+    /** A statement that changes rows returns their number as its one bigint column, here in the JSON {@code page}. */
+    public Optional<Long> findUpdateCount(byte[] page) {
+        return updateType != null && columns.size() == 1 && columns.getFirst().type() == SimpleType.BIGINT
+                ? Optional.of(Json.MAPPER.readTree(page).required(0).required(0).asLong())
+                : Optional.empty();
     }
 }

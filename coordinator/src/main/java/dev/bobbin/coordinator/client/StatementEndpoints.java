@@ -26,7 +26,6 @@ import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.core.session.SessionUpdate;
 import dev.bobbin.core.session.TrinoProperties;
 import dev.bobbin.core.type.Column;
-import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.http.Endpoint;
 import dev.bobbin.http.HttpCall;
@@ -389,13 +388,7 @@ final class StatementEndpoints {
                         response.addWarning(PROPERTY_IGNORED_WARNING_CODE, "SESSION_PROPERTY_IGNORED", warning));
         if (result.updateType() != null) {
             response.setUpdateType(result.updateType());
-            if (page.isPresent() && isRowCount(result.columns())) {
-                response.setUpdateCount(Json.MAPPER
-                        .readTree(page.get().bytes())
-                        .required(0)
-                        .required(0)
-                        .asLong());
-            }
+            page.flatMap(rows -> result.findUpdateCount(rows.bytes())).ifPresent(response::setUpdateCount);
         }
         if (nextPageIndex == result.pageCount()) {
             // The Python client never requests the last response of its EXECUTE IMMEDIATE probe.
@@ -419,11 +412,6 @@ final class StatementEndpoints {
         } catch (TimeoutException _) {
             // A slow log must not withhold the outcome. If the record is lost, the result only counts as unread.
         }
-    }
-
-    /** A statement that changes rows returns their number as its one bigint column. */
-    private static boolean isRowCount(List<Column> columns) {
-        return columns.size() == 1 && columns.getFirst().type() == SimpleType.BIGINT;
     }
 
     private QueryStatus authorizeRequest(HttpCall call) throws InterruptedException {

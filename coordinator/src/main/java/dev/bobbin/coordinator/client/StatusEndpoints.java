@@ -38,6 +38,8 @@ final class StatusEndpoints {
             @Nullable String schema,
             String resourceGroup,
             boolean resumable,
+            @Nullable QueryId successorId,
+            @Nullable Long updateCount,
             QueryStatistics statistics,
             List<StageStatus> stages,
             List<AttemptReport> attempts) {}
@@ -119,6 +121,8 @@ final class StatusEndpoints {
                 status.session().schema(),
                 status.resourceGroup(),
                 status.resumable(),
+                status.successorId(),
+                details.updateCount(),
                 status.statistics(),
                 details.stages(),
                 details.attempts().stream()

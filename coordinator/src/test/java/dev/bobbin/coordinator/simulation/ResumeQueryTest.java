@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.bobbin.coordinator.api.QueryStatistics;
+import dev.bobbin.coordinator.api.SlotTime;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.state.Query;
@@ -72,6 +73,18 @@ class ResumeQueryTest {
 
         long remainingMillis = resumed.status.statistics().elapsedMillis() - estimate.elapsedMillis();
         assertThat(estimate.remainingMillis()).isBetween(remainingMillis * 3 / 4, remainingMillis * 3 / 2);
+    }
+
+    @Test
+    void slotTimeOmitsTheWaitForTheResume() {
+        startCluster();
+        SimulatedClient failed = runUntilTimeLimit(QuerySpec.createChain(1, TASK_COUNT, 10_000), 65_000);
+        cluster.events.runFor(16 * 60_000);
+        SimulatedClient resumed = resumeUntilDone(failed, SESSION);
+
+        SlotTime time = cluster.getDetails(resumed).stages().getFirst().slotTime();
+        assertThat(time.dispatchMillis()).isBetween(0L, time.cpuMillis() / 4);
+        assertThat(time.barrierMillis()).isBetween(0L, time.cpuMillis() / 4);
     }
 
     @Test

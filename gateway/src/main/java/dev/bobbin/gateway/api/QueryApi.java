@@ -1,6 +1,8 @@
 package dev.bobbin.gateway.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Range;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
@@ -11,9 +13,13 @@ import dev.bobbin.gateway.history.QueryHistory;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.security.Principal;
+import dev.bobbin.gateway.store.CorruptRecordException;
 import dev.bobbin.gateway.store.SearchText;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.transfer.MovableReads;
 import dev.bobbin.gateway.transfer.ReadMover;
+import dev.bobbin.gateway.usage.ResumeLinks;
+import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.HttpCall;
 import dev.bobbin.http.HttpReply;
 import dev.bobbin.http.Json;
@@ -21,21 +27,37 @@ import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.CoordinatorPaths;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The REST API for live and past queries. A user who is not an administrator sees and cancels only their own. */
 public final class QueryApi {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryApi.class);
+    private static final Duration LINK_LOOKUP_TIMEOUT = Duration.ofSeconds(1);
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1000;
 
-    private record Report(QuerySummary summary) {}
+    /** @param successorId the latest run of a resumed query, in the report of a cluster that still knows it */
+    private record Report(QuerySummary summary, @Nullable QueryId successorId) {}
+
+    /** The other runs of a statement that was resumed. */
+    private record Runs(
+            @Nullable QuerySummary firstRun, @Nullable QuerySummary latestRun) {}
+
+    private record SearchEntry(
+            @JsonUnwrapped QuerySummary summary, @Nullable QuerySummary latestRun) {}
 
     private final ClusterRegistry clusters;
     private final QueryHistory history;
+    private final ResumeLinks resumeLinks;
     private final QueryQueue queue;
     private final QueryCanceler canceler;
     private final ReadMover mover;
@@ -56,6 +78,7 @@ public final class QueryApi {
         this.canceler = canceler;
         this.clusters = clusters;
         this.history = history;
+        resumeLinks = new ResumeLinks(history);
         this.queue = queue;
     }
 
@@ -92,10 +115,23 @@ public final class QueryApi {
                 state,
                 canceled,
                 call.findQueryParameter("text").map(this::resolveGatewayId).orElse(null),
+                findEndedRange(call),
                 call.getLongQueryParameter("before", Long.MAX_VALUE),
                 call.findQueryParameter("beforeId").orElse(""),
                 (int) Math.min(MAX_LIMIT, call.getLongQueryParameter("limit", DEFAULT_LIMIT)));
-        return HttpReply.ofJson(history.search(filter, queue.listWaiting()));
+        List<QuerySummary> queries = history.search(filter, queue.listWaiting());
+        Map<QueryId, QuerySummary> latestRuns = resumeLinks.findLatestRuns(queries);
+        return HttpReply.ofJson(queries.stream()
+                .map(query -> new SearchEntry(query, latestRuns.get(query.queryId())))
+                .toList());
+    }
+
+    private static @Nullable Range<Long> findEndedRange(HttpCall call) {
+        long fromMillis = call.getLongQueryParameter("endedFrom", Long.MIN_VALUE);
+        long toMillis = call.getLongQueryParameter("endedBefore", Long.MAX_VALUE);
+        return fromMillis == Long.MIN_VALUE && toMillis == Long.MAX_VALUE
+                ? null
+                : Range.closedOpen(fromMillis, Math.max(fromMillis, toMillis));
     }
 
     /** Returns the present ID of the query that had the ID {@code text} in the gateway's queue, or else {@code text}. */
@@ -109,13 +145,32 @@ public final class QueryApi {
 
     private HttpReply getReport(QueryId queryId, Principal principal) throws InterruptedException {
         HttpReply reply = getQuery(queryId, principal);
-        return reply.status() != HttpStatus.OK_200
-                ? reply
-                : lateCancellations
-                        .findWarning(findClusterQueryId(queryId).orElse(queryId))
-                        .map(warning -> HttpReply.ofJson(
-                                reply.parseJson(ObjectNode.class).put("warning", warning)))
-                        .orElse(reply);
+        if (reply.status() != HttpStatus.OK_200) {
+            return reply;
+        }
+        ObjectNode report = reply.parseJson(ObjectNode.class);
+        lateCancellations
+                .findWarning(findClusterQueryId(queryId).orElse(queryId))
+                .ifPresent(warning -> report.put("warning", warning));
+        Report parsed = Json.MAPPER.treeToValue(report, Report.class);
+        try {
+            // A live query's report must not depend on the store.
+            Deadline.after(LINK_LOOKUP_TIMEOUT)
+                    .awaitResult(() -> findRuns(parsed))
+                    .ifPresent(runs -> report.setAll(Json.MAPPER.<ObjectNode>valueToTree(runs)));
+        } catch (StoreUnavailableException | CorruptRecordException e) {
+            LOG.debug("Cannot find the other runs of query {}", queryId, e);
+        }
+        return HttpReply.ofJson(report);
+    }
+
+    private Runs findRuns(Report report) {
+        QuerySummary summary = report.summary();
+        return new Runs(
+                resumeLinks.findFirstRun(summary).orElse(null),
+                report.successorId() == null
+                        ? resumeLinks.findLatestRuns(List.of(summary)).get(summary.queryId())
+                        : history.find(report.successorId()).orElse(null));
     }
 
     /** Returns the cluster's report, or else what the gateway knows: the saved report, or the last summary. */
@@ -156,6 +211,10 @@ public final class QueryApi {
         ObjectNode report = history.findReport(queryId)
                 .<ObjectNode>map(Json.MAPPER::valueToTree)
                 .orElseGet(Json.MAPPER::createObjectNode);
+        // Without a leader, it is unknown whether the query has a checkpoint.
+        if (reply.status() == HttpStatus.NOT_FOUND_404) {
+            report.put("resumable", false);
+        }
         return HttpReply.ofJson(report.putPOJO("summary", summary.get()));
     }
 

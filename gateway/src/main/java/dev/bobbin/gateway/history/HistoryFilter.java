@@ -1,5 +1,6 @@
 package dev.bobbin.gateway.history;
 
+import com.google.common.collect.Range;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.gateway.store.SearchText;
 import dev.bobbin.http.protocol.QuerySummary;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param user the user, in any letter case
  * @param canceled whether the error must be, or must not be, {@code USER_CANCELED}
  * @param text a substring of the SQL or the query ID; letter case and the amount of white space do not matter
+ * @param endedRange the times in which the query must have ended, with an inclusive lower and an exclusive upper bound
  * @param beforeEpochMillis with {@code beforeQueryId}, the exclusive upper bound of the creation time and the ID, for paging
  */
 public record HistoryFilter(
@@ -21,6 +23,7 @@ public record HistoryFilter(
         @Nullable String state,
         @Nullable Boolean canceled,
         @Nullable String text,
+        @Nullable Range<Long> endedRange,
         long beforeEpochMillis,
         String beforeQueryId,
         int limit) {
@@ -38,6 +41,9 @@ public record HistoryFilter(
                 && (state == null || state.equals(query.state()))
                 && (canceled == null
                         || canceled == StandardErrorCode.USER_CANCELED.name().equals(query.errorName()))
+                && (endedRange == null
+                        || (query.hasEnded()
+                                && endedRange.contains(query.createdEpochMillis() + query.elapsedMillis())))
                 && (text == null
                         || textMatchesInStore
                         || queryId.contains(text)
@@ -55,6 +61,7 @@ public record HistoryFilter(
                 state,
                 canceled,
                 text,
+                endedRange,
                 last.createdEpochMillis(),
                 last.queryId().value(),
                 limit);

@@ -167,6 +167,11 @@ public final class HistoryStore {
             addCondition.accept(
                     filter.canceled() ? "summary_json LIKE ?" : "summary_json NOT LIKE ?", CANCELED_PATTERN);
         }
+        if (filter.endedRange() != null) {
+            sql.append(" AND ended_millis >= ? AND ended_millis < ?");
+            parameters.addAll(List.of(
+                    filter.endedRange().lowerEndpoint(), filter.endedRange().upperEndpoint()));
+        }
         if (filter.text() != null) {
             sql.append(" AND (query_id LIKE ? ESCAPE '!' OR sql_text LIKE ? ESCAPE '!')");
             String pattern = "%" + filter.text().replaceAll("[!%_]", "!$0") + "%";
@@ -185,6 +190,15 @@ public final class HistoryStore {
         return database.query("SELECT DISTINCT user_name FROM query_history", row -> row.getString(1)).stream()
                 .filter(user::equalsIgnoreCase)
                 .toList();
+    }
+
+    /** Returns the queries of {@code user} that may be calls of {@code resume_query}. */
+    List<QuerySummary> listResumeCalls(String user, long createdSinceEpochMillis) {
+        return database.query(
+                SELECT + "user_name = ? AND created_millis >= ? AND sql_text LIKE '%resume_query%'" + checksumCondition,
+                SUMMARY_MAPPER,
+                user,
+                createdSinceEpochMillis);
     }
 
     public List<QuerySummary> listUnended(long createdBeforeEpochMillis) {

@@ -75,16 +75,7 @@ public final class QueryHistory implements AutoCloseable {
 
     /** Returns the newest matching queries. Live ones, and {@code waitingQueries}, come from memory with their progress. */
     public List<QuerySummary> search(HistoryFilter filter, List<QuerySummary> waitingQueries) {
-        Map<QueryId, QuerySummary> queries = new HashMap<>();
-
-        Stream.of(
-                        clusters.getAll().stream()
-                                .flatMap(cluster -> cluster.describeLiveQueries().stream())
-                                .toList(),
-                        waitingQueries,
-                        buffer.getAll())
-                .flatMap(List::stream)
-                .forEach(query -> queries.merge(query.queryId(), query, Finality::selectLatest));
+        Map<QueryId, QuerySummary> queries = collectRecentStates(waitingQueries);
         // A stored row whose later state in memory does not match leaves a gap, which further rows must fill.
         int matchCount = 0;
         Set<QueryId> storedMatchIds = new HashSet<>();
@@ -108,6 +99,29 @@ public final class QueryHistory implements AutoCloseable {
                         .thenComparing(QuerySummary::queryId)
                         .reversed())
                 .limit(filter.limit())
+                .toList();
+    }
+
+    private Map<QueryId, QuerySummary> collectRecentStates(List<QuerySummary> waitingQueries) {
+        Map<QueryId, QuerySummary> queries = new HashMap<>();
+        Stream.of(
+                        clusters.getAll().stream()
+                                .flatMap(cluster -> cluster.describeLiveQueries().stream())
+                                .toList(),
+                        waitingQueries,
+                        buffer.getAll())
+                .flatMap(List::stream)
+                .forEach(query -> queries.merge(query.queryId(), query, Finality::selectLatest));
+        return queries;
+    }
+
+    /** Returns the queries of {@code user} that may be calls of {@code resume_query}, in their latest states. */
+    public List<QuerySummary> listResumeCalls(String user, long createdSinceEpochMillis) {
+        Map<QueryId, QuerySummary> queries = collectRecentStates(List.of());
+        store.listResumeCalls(user, createdSinceEpochMillis)
+                .forEach(stored -> queries.merge(stored.queryId(), stored, Finality::selectLatest));
+        return queries.values().stream()
+                .filter(query -> query.user().equals(user))
                 .toList();
     }
 

@@ -7,12 +7,10 @@ import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.history.HistoryStore;
 import dev.bobbin.gateway.history.QueryReport;
 import dev.bobbin.gateway.history.ReportStore;
-import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.store.CorruptRecordException;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.QuerySummary;
-import dev.bobbin.http.protocol.StatementText;
 import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -68,14 +66,6 @@ record CompletedQuery(QuerySummary summary, @Nullable QueryReport report) {
 
     long getProcessedBytes() {
         return report == null ? 0 : report.statistics().processedBytes();
-    }
-
-    /** Returns the failed query whose counters are included in this query's. A refused {@code resume_query} has no tasks. */
-    Optional<QueryId> findResumedQueryId() {
-        StatementText.Parts parts = StatementText.splitText(summary.sql());
-        return summary.taskCount() == 0
-                ? Optional.empty()
-                : RuntimeProcedure.RESUME_QUERY.findQueryId(parts.sql(), parts.preparedStatements());
     }
 
     /** A statement that ends in the gateways has only waited. */

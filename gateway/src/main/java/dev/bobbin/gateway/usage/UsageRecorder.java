@@ -95,7 +95,7 @@ final class UsageRecorder {
         QuerySummary summary = query.summary();
         QueryReport report = query.report();
         Optional<CompletedQuery> resumed =
-                query.findResumedQueryId().flatMap(id -> CompletedQuery.find(database, id.value()));
+                ResumeLinks.findPredecessorId(summary).flatMap(id -> CompletedQuery.find(database, id.value()));
         return new Database.Update(
                 "INSERT INTO query_usage VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (query_id) DO NOTHING",
                 List.of(

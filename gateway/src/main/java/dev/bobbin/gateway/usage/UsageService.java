@@ -1,15 +1,19 @@
 package dev.bobbin.gateway.usage;
 
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
+import dev.bobbin.gateway.cluster.LeaderReport;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.StoreUnavailableException;
+import dev.bobbin.gateway.transfer.OutageMonitor;
 import dev.bobbin.gateway.util.PeriodicTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +29,8 @@ public final class UsageService implements AutoCloseable {
     private final Map<String, EventSink> sinksByName = new TreeMap<>();
     private final List<PeriodicTask> tasks = new ArrayList<>();
 
-    public UsageService(Configuration configuration, Database database, ClusterRegistry clusters) {
+    public UsageService(
+            Configuration configuration, Database database, ClusterRegistry clusters, OutageMonitor outages) {
         this.database = database;
         sampler = new ClusterSampler(database);
         configuration
@@ -43,9 +48,7 @@ public final class UsageService implements AutoCloseable {
         tasks.add(new PeriodicTask(
                 "sample-clusters",
                 POLL_INTERVAL,
-                () -> clusters.getAll().stream()
-                        .flatMap(cluster -> cluster.getLeader().findReport().stream())
-                        .forEach(report -> sampler.addSample(report, System.currentTimeMillis()))));
+                () -> clusters.getAll().forEach(cluster -> sampleCluster(cluster, outages))));
         tasks.add(new PeriodicTask("save-samples", SAVE_INTERVAL, () -> {
             recorder.deleteRowsBefore(clusters.getExpiryEpochMillis(retention));
             sampler.saveSamples();
@@ -56,6 +59,15 @@ public final class UsageService implements AutoCloseable {
                     "send-events-" + name, POLL_INTERVAL, () -> sender.sendBatch(System.currentTimeMillis())));
         });
         tasks.forEach(PeriodicTask::start);
+    }
+
+    private void sampleCluster(Cluster cluster, OutageMonitor outages) {
+        Optional<LeaderReport> report = cluster.getLeader().findReport();
+        if (report.isPresent()) {
+            sampler.addSample(report.get(), System.currentTimeMillis());
+        } else if (!outages.isReachedElsewhere(cluster)) {
+            sampler.addOutage(cluster.getId(), cluster.getLeader().getOutageDuration(), System.currentTimeMillis());
+        }
     }
 
     /** Returns the usage from the minute of {@code fromEpochMillis} up to, but excluding, {@code toEpochMillis}. */

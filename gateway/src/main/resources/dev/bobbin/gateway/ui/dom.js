@@ -77,6 +77,19 @@ export function createBadge(state) {
   return createElement("span", { className: `badge ${state.toLowerCase().replaceAll(" ", "-")}` }, state);
 }
 
+/** @param {string} queryId */
+export function createQueryLink(queryId) {
+  return createElement("a", { href: `query.html?${queryId}` }, queryId);
+}
+
+/**
+ * @param {string} queryId
+ * @param {string | undefined} state
+ */
+export function createResumeNotice(queryId, state) {
+  return createElement("span", {}, "Resumed as ", createQueryLink(queryId), " ", state ? createBadge(state) : "");
+}
+
 /** @param {Record<string, Content>} valuesByLabel */
 export function createFacts(valuesByLabel) {
   const items = Object.entries(valuesByLabel).map(([label, value]) =>

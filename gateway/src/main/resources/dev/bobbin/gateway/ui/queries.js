@@ -2,11 +2,14 @@ import { fetchJson, refreshPeriodically } from "./api.js";
 import {
   createBadge,
   createElement,
+  createQueryLink,
+  createResumeNotice,
   createShortText,
   createSqlPreview,
   createTable,
   getElement,
   setPageTitle,
+  setText,
   updateChildren,
 } from "./dom.js";
 import { formatCount, formatDuration, formatState, formatTime, formatWaitReason, hasEnded } from "./format.js";
@@ -22,8 +25,14 @@ for (const field of getElement("filter").querySelectorAll("input, select")) {
 const filterValues = ["text", "user", "cluster", "state"].flatMap((name) => parameters.get(name) || []);
 if (filterValues.length > 0) setPageTitle(`${filterValues.join(", ")} · Queries`);
 
-/** @param {QuerySummary} query */
+if (parameters.has("endedFrom") && parameters.has("endedBefore")) {
+  const [from, to] = ["endedFrom", "endedBefore"].map((name) => formatTime(Number(parameters.get(name))));
+  setText("period", `Only the queries that ended from ${from} to ${to}. A new search covers all times.`);
+}
+
+/** @param {SearchEntry} query */
 function createOutcome(query) {
+  if (query.latestRun) return createResumeNotice(query.latestRun.queryId, formatState(query.latestRun));
   if (hasEnded(query)) return formatState(query) === "FAILED" ? createShortText(query.errorName ?? "") : "";
   const reason = formatWaitReason(query);
   return reason
@@ -31,12 +40,12 @@ function createOutcome(query) {
     : createElement("progress", { value: query.progress });
 }
 
-/** @param {QuerySummary[]} queries */
+/** @param {SearchEntry[]} queries */
 function createQueryTable(queries) {
   return createTable(
     queries,
     {
-      Query: (query) => createElement("a", { href: `query.html?${query.queryId}` }, query.queryId),
+      Query: (query) => createQueryLink(query.queryId),
       State: (query) => createBadge(formatState(query)),
       "": createOutcome,
       User: (query) => createShortText(query.user),
@@ -52,7 +61,7 @@ function createQueryTable(queries) {
 
 refreshPeriodically(async () => {
   const excludeCanceled = parameters.get("state")?.toUpperCase() === "FAILED";
-  /** @type {QuerySummary[]} */
+  /** @type {SearchEntry[]} */
   const queries = await fetchJson(`/queries?limit=${PAGE_SIZE}&excludeCanceled=${excludeCanceled}&${parameters}`);
   updateChildren(getElement("queries"), queries.length > 0 ? createQueryTable(queries) : "No query matches.");
   const olderLink = getElement("older");

@@ -3,6 +3,8 @@ import {
   createBadge,
   createElement,
   createFacts,
+  createQueryLink,
+  createResumeNotice,
   createTable,
   getElement,
   setPageTitle,
@@ -53,15 +55,72 @@ function showCancelProblem(text) {
  * @param {QuerySummary} summary
  */
 function resumeQuery({ queryId, user }) {
+  const button = /** @type {HTMLButtonElement} */ (getElement("resume"));
+  button.disabled = true;
   setText("resume-problem", undefined);
   submitDetached(`CALL system.runtime.resume_query('${queryId}')`, user).then(
     (pagePath) => location.assign(pagePath),
-    (error) => setText("resume-problem", error.message),
+    (error) => {
+      button.disabled = false;
+      setText("resume-problem", error.message);
+    },
   );
 }
 
 /** @param {QueryReport} report */
-function renderSummary({ summary, statistics, sql, resourceGroup, warning, resumable }) {
+function renderRuns({ firstRun, latestRun, successorId }) {
+  const latestId = latestRun?.queryId ?? successorId;
+  const notices = [
+    ...(firstRun ? [createElement("span", {}, "Resumes ", createQueryLink(firstRun.queryId), " ")] : []),
+    ...(latestId ? [createResumeNotice(latestId, latestRun && formatState(latestRun))] : []),
+  ];
+  getElement("runs").hidden = notices.length === 0;
+  updateChildren(getElement("runs"), ...notices);
+  setText("resumed-sql", firstRun?.sql);
+}
+
+/**
+ * A failed query can still be resumed, here or by another client, and the outcome of that run is then the statement's.
+ * @param {QueryReport} report
+ */
+function canChange({ summary, resumable, successorId, latestRun }) {
+  if (formatState(summary) !== "FAILED") return !hasEnded(summary);
+  return resumable !== false || (latestRun ? latestRun.state !== "FINISHED" : successorId !== undefined);
+}
+
+/**
+ * Moves the attempts that a resumed query has inherited to just before its creation, without the time in which none of them ran.
+ * @param {Attempt[]} attempts
+ * @param {QuerySummary} summary
+ */
+function removeResumeGaps(attempts, summary) {
+  let earliestStartMillis = summary.createdEpochMillis;
+  let gapMillis = 0;
+  const inherited = attempts
+    .filter((attempt) => isInherited(attempt, summary))
+    .sort((left, right) => right.endEpochMillis - left.endEpochMillis)
+    .map((attempt) => {
+      gapMillis += Math.max(0, earliestStartMillis - attempt.endEpochMillis);
+      earliestStartMillis = Math.min(earliestStartMillis, attempt.startEpochMillis || attempt.endEpochMillis);
+      return {
+        ...attempt,
+        startEpochMillis: attempt.startEpochMillis && attempt.startEpochMillis + gapMillis,
+        endEpochMillis: attempt.endEpochMillis + gapMillis,
+      };
+    });
+  return [...inherited, ...attempts.filter((attempt) => !isInherited(attempt, summary))];
+}
+
+/**
+ * @param {Attempt} attempt
+ * @param {QuerySummary} summary
+ */
+function isInherited(attempt, summary) {
+  return attempt.endEpochMillis > 0 && attempt.endEpochMillis <= summary.createdEpochMillis;
+}
+
+/** @param {QueryReport} report */
+function renderSummary({ summary, statistics, sql, resourceGroup, warning, resumable, updateCount }) {
   setText("warning", warning);
   setText("query-id", summary.queryId);
   const progress = hasEnded(summary) ? "" : createElement("progress", { value: summary.progress });
@@ -93,6 +152,7 @@ function renderSummary({ summary, statistics, sql, resourceGroup, warning, resum
       Elapsed: formatDuration(summary.elapsedMillis),
       CPU: formatDuration(summary.cpuMillis),
       "Rows read": formatCount(summary.processedRowCount),
+      ...(updateCount !== undefined && { "Rows changed": formatCount(updateCount) }),
       Spooled: formatBytes(summary.spooledBytes),
       Tasks: formatCount(summary.taskCount),
       "Failed attempts": formatCount(summary.failedAttemptCount),
@@ -248,7 +308,10 @@ function renderStages(stages, attempts, summary) {
  */
 function renderAttempts(attempts, summary) {
   getElement("attempts-section").hidden = attempts.length === 0;
-  timeline.setAttempts(attempts, summary.createdEpochMillis, summary.createdEpochMillis + summary.elapsedMillis);
+  const startEpochMillis = attempts
+    .filter((attempt) => isInherited(attempt, summary))
+    .reduce((millis, attempt) => Math.min(millis, attempt.startEpochMillis || millis), summary.createdEpochMillis);
+  timeline.setAttempts(attempts, startEpochMillis, summary.createdEpochMillis + summary.elapsedMillis);
   renderFailuresAgain = () => renderFailures(attempts, summary);
   renderFailuresAgain();
 }
@@ -293,7 +356,10 @@ function renderFailures(attempts, summary) {
     createTable(listed, {
       Task: formatTask,
       Worker: (attempt) => attempt.workerId,
-      After: (attempt) => formatDuration(attempt.endEpochMillis - summary.createdEpochMillis),
+      After: (attempt) =>
+        isInherited(attempt, summary)
+          ? "Before the resume"
+          : formatDuration(attempt.endEpochMillis - summary.createdEpochMillis),
       Retry: (attempt) => describeRetry(attempt, attemptsByTask.get(formatTask(attempt)) ?? []),
       Error: (attempt) => formatError(attempt.error ?? ""),
     }),
@@ -320,10 +386,12 @@ refreshPeriodically(async () => {
   /** @type {QueryReport} */
   const report = await fetchJson(queryPath);
   renderSummary(report);
+  renderRuns(report);
   // Without a leader the report has only the summary, and the last stages and attempts stay.
   if (report.stages && report.attempts) {
-    renderStages(report.stages, report.attempts, report.summary);
-    renderAttempts(report.attempts, report.summary);
+    const attempts = removeResumeGaps(report.attempts, report.summary);
+    renderStages(report.stages, attempts, report.summary);
+    renderAttempts(attempts, report.summary);
   }
-  return !hasEnded(report.summary);
+  return canChange(report);
 });

@@ -52,6 +52,10 @@ interface QuerySummary {
   errorMessage?: string;
 }
 
+interface SearchEntry extends QuerySummary {
+  latestRun?: QuerySummary;
+}
+
 interface Stage {
   stageId: number;
   inputStageIds: number[];
@@ -98,7 +102,12 @@ interface QueryReport {
   sql?: string;
   resourceGroup?: string;
   warning?: string;
+  /** Absent while the cluster has no leader. */
   resumable?: boolean;
+  successorId?: string;
+  firstRun?: QuerySummary;
+  latestRun?: QuerySummary;
+  updateCount?: number;
   statistics?: {
     queuedMillis: number;
     minRemainingMillis?: number;

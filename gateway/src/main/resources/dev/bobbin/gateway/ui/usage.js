@@ -4,6 +4,7 @@ import {
   createBadge,
   createElement,
   createFacts,
+  createQueryLink,
   createShortText,
   createSqlPreview,
   createTable,
@@ -74,14 +75,11 @@ function showTable(id, table) {
 }
 
 /** @param {UsageReport} report */
-function renderRankings({ users, resourceGroups, queries, toEpochMillis }) {
+function renderRankings({ users, resourceGroups, queries, fromEpochMillis, toEpochMillis }) {
+  const range = { endedFrom: String(fromEpochMillis), endedBefore: String(toEpochMillis) };
   /** @param {string} user */
   const createUserLink = (user) =>
-    createElement(
-      "a",
-      { href: `queries.html?${new URLSearchParams({ user, before: String(toEpochMillis) })}` },
-      createShortText(user),
-    );
+    createElement("a", { href: `queries.html?${new URLSearchParams({ user, ...range })}` }, createShortText(user));
   showTable(
     "users",
     createTable(selectLargest(users), { User: (user) => createUserLink(user.name), ...TOTALS_COLUMNS }),
@@ -93,7 +91,7 @@ function renderRankings({ users, resourceGroups, queries, toEpochMillis }) {
   showTable(
     "queries",
     createTable(selectLargest(queries), {
-      Query: (query) => createElement("a", { href: `query.html?${query.name}` }, query.name),
+      Query: (query) => createQueryLink(query.name),
       State: (query) => createBadge(formatState(query)),
       User: (query) => createUserLink(query.user),
       Elapsed: (query) => formatDuration(query.elapsedMillis),

@@ -36,6 +36,9 @@ import java.util.function.UnaryOperator;
 final class FakeOpenIdProvider implements AutoCloseable {
     static final String CLIENT_SECRET = "client-secret";
 
+    /** The server lets a page of another site navigate only to such a path. */
+    private static final String AUTHORIZATION_PATH = "/ui/authorize";
+
     final Map<String, Object> claimOverrides = new ConcurrentHashMap<>();
     final Set<String> refreshTokens = ConcurrentHashMap.newKeySet();
     volatile int lifetimeSeconds = 3600;
@@ -56,7 +59,7 @@ final class FakeOpenIdProvider implements AutoCloseable {
                 "/.well-known/openid-configuration",
                 _ -> isAvailable ? createMetadata() : HttpReply.ofStatus(503));
         routes.add("GET", "/keys", _ -> HttpReply.ofJson(new JWKSet(key).toJSONObject()));
-        routes.add("GET", "/authorize", this::authorizeUser);
+        routes.add("GET", AUTHORIZATION_PATH, this::authorizeUser);
         routes.add("POST", "/token", call -> isAvailable ? issueTokens(call) : HttpReply.ofStatus(503));
         server = HttpServer.start(
                 Configuration.of(Map.of("node.http-port", "0")),
@@ -93,7 +96,7 @@ final class FakeOpenIdProvider implements AutoCloseable {
                 "issuer",
                 getIssuer(),
                 "authorization_endpoint",
-                getIssuer() + "/authorize",
+                getIssuer() + AUTHORIZATION_PATH,
                 "token_endpoint",
                 getIssuer() + "/token",
                 "jwks_uri",

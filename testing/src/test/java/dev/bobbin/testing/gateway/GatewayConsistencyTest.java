@@ -174,12 +174,12 @@ class GatewayConsistencyTest {
 
     @Test
     void aGatewayWhoseClockIsAheadOfTheClustersKeepsTheHistory() throws InterruptedException {
-        deployment.clusters.forEach(
-                cluster -> cluster.clockOffsetMillis = -Duration.ofDays(1).toMillis());
         String queryId = getId(client.finish(client.post("pages 1")));
         Await.until(
                 () -> client.getJson("/api/v1/usage").at("/totals/queryCount").asInt() == 1);
         deployment.clusters.forEach(ScriptedCluster::clearLog);
+        deployment.clusters.forEach(
+                cluster -> cluster.clockOffsetMillis = -Duration.ofDays(1).toMillis());
         deployment.properties.put("gateway.history.retention", "1ms");
 
         restartGateway(deployment.clusters);

@@ -81,9 +81,9 @@ class GatewayHistoryTest {
                     QuerySummary.ofQueued(new QueryId("q_c1"), Session.of("Élodie", null, null, 0), "SELECT 1", null);
             store.save(List.of(query));
 
-            assertThat(store.search(new HistoryFilter(null, "éLODIE", null, null, null, null, 1, "", 10)))
+            assertThat(store.search(new HistoryFilter(null, "éLODIE", null, null, null, null, null, 1, "", 10)))
                     .containsExactly(query);
-            assertThat(store.search(new HistoryFilter(null, "elodie", null, null, null, null, 1, "", 10)))
+            assertThat(store.search(new HistoryFilter(null, "elodie", null, null, null, null, null, 1, "", 10)))
                     .isEmpty();
         }
     }

@@ -75,7 +75,7 @@ class PagedListingTest {
             QueryId queryId = new QueryId("q" + index + "_c1");
             cluster.queries.put(
                     queryId,
-                    new ScriptedQuery(queryId, sql, Session.of("alice", null, null, System.currentTimeMillis())));
+                    new ScriptedQuery(queryId, sql, Session.of("alice", null, null, System.currentTimeMillis()), 0));
         }
     }
 

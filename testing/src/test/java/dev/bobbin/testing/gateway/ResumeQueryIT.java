@@ -109,17 +109,12 @@ class ResumeQueryIT {
     void cancelOfTheFirstRunIsRefusedWithTheIdOfItsResume() throws IOException {
         RawClient client = new RawClient(cluster.getUri());
         Path holdFile = Files.writeString(directory.resolve("hold"), "");
-        JsonNode first = null;
+        JsonNode first;
         try {
-            for (int limitSeconds = 1; first == null && limitSeconds <= 64; limitSeconds *= 2) {
-                JsonNode submitted = client.withHeader("X-Trino-Session", "query_max_run_time=" + limitSeconds + "s")
-                        .post(SUMS);
-                first = client.finish(submitted).toString().contains("resume_query") ? submitted : null;
-            }
+            first = submitUntilResumable(client);
         } finally {
             Files.delete(holdFile);
         }
-        assertThat(first).isNotNull();
         JsonNode resumed = client.finish(client.post(formatCall(RawClient.getId(first))));
 
         HttpResponse<String> cancel = client.send("DELETE", RawClient.getNextPath(first), "");
@@ -194,6 +189,83 @@ class ResumeQueryIT {
         } finally {
             browser.quit();
         }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "chromedriver.executable", matches = ".+")
+    void pagesShowThatAFailedWriteWasResumedAndCommitted() throws IOException, SQLException {
+        execute("CREATE TABLE iceberg.s.shown (k bigint, s double)");
+        String failedId = failQuery("INSERT INTO iceberg.s.shown " + SUMS);
+        RawClient client = new RawClient(cluster.getUri());
+        ChromeDriver browser = WebUiIT.startBrowser();
+        try {
+            browser.get(cluster.getUri() + "/ui/query.html?" + failedId);
+            Await.until(() -> browser.findElement(By.id("resume")).isDisplayed());
+            String user = client.getJson("/api/v1/queries/" + failedId)
+                    .at("/summary/user")
+                    .asString();
+            String resumedId =
+                    RawClient.getId(client.finish(client.withUser(user).post(formatCall(failedId))));
+            assertThatThrownBy(() -> execute(formatCall(failedId))).hasMessageContaining("it was resumed as query");
+            String outcome = "Resumed as " + resumedId + " FINISHED";
+
+            awaitText(browser, outcome);
+            browser.get(cluster.getUri() + "/ui/queries.html?text=insert+into+iceberg.s.shown");
+            awaitText(browser, outcome);
+            browser.findElement(By.linkText(resumedId)).click();
+            awaitText(browser, "Resumes " + failedId);
+            awaitText(browser, "INSERT INTO iceberg.s.shown");
+            awaitText(browser, "Rows changed 500");
+        } finally {
+            browser.quit();
+        }
+    }
+
+    @Test
+    void expiredCheckpointIsNotOfferedAndRefusesTheResume(@TempDir Path expiryDirectory) throws IOException {
+        Files.createFile(expiryDirectory.resolve("hold"));
+        try (ProcessCluster expiring = ProcessCluster.start(
+                expiryDirectory.resolve("state"),
+                "--workers=1",
+                "--spool-nodes=2",
+                HeldQuery.createHoldOption(expiryDirectory),
+                "--set=query.resume-min-task-time=0s",
+                "--set=query.resume-retention=3s")) {
+            RawClient client = new RawClient(expiring.getUri());
+            String failedId = RawClient.getId(submitUntilResumable(client));
+            String reportPath = "/api/v1/queries/" + failedId;
+
+            Await.until(() -> !client.getJson(reportPath).required("resumable").asBoolean());
+
+            JsonNode refusal = client.finish(client.post(formatCall(failedId)));
+            assertThat(RawClient.getErrorName(refusal)).isEqualTo("QUERY_NOT_RESUMABLE");
+            Await.until(() -> client.getJson("/api/v1/queries?state=FAILED&text=resume_query")
+                            .size()
+                    == 1);
+            assertThat(client.getJson(reportPath).propertyNames()).doesNotContain("latestRun", "successorId");
+            Await.until(() -> client.getJson("/api/v1/clusters/c1/status")
+                            .required("spoolUsedBytes")
+                            .asLong()
+                    == 0);
+        }
+    }
+
+    /** Like {@link #failQuery}, while the hold file exists. Returns the response to the POST. */
+    private static JsonNode submitUntilResumable(RawClient client) {
+        for (int limitSeconds = 1; limitSeconds <= 64; limitSeconds *= 2) {
+            JsonNode submitted = client.withHeader("X-Trino-Session", "query_max_run_time=" + limitSeconds + "s")
+                    .post(SUMS);
+            if (client.finish(submitted).toString().contains("resume_query")) {
+                return submitted;
+            }
+        }
+        throw new AssertionError("The query saved no task");
+    }
+
+    private static void awaitText(ChromeDriver browser, String text) {
+        Await.until(() -> ((String) browser.executeScript("return document.body?.innerText ?? ''"))
+                .replaceAll("\\s+", " ")
+                .contains(text));
     }
 
     private static String failQuery(String sql) throws IOException, SQLException {

@@ -203,7 +203,8 @@ final class ScriptedCluster implements AutoCloseable {
                 ScriptedQuery query = new ScriptedQuery(
                         new QueryId("20270107_120000_%05d_%s".formatted(queryCount.incrementAndGet(), id)),
                         sql,
-                        session);
+                        session,
+                        clockOffsetMillis);
                 gatewayWaitsMillis.put(query.id, gatewayWaitMillis);
                 queries.put(query.id, query);
                 cancellationKeys.forEach(key -> queriesByCancellationKey.put(key, query));

@@ -47,6 +47,7 @@ final class ScriptedQuery {
     /** If set, a failure that has the timestamp of the start, and that only {@link #commitLog} makes visible. */
     volatile Failure uncommittedFailure;
 
+    volatile boolean resumable;
     volatile boolean started;
     volatile boolean heartbeatReceived;
     volatile boolean cancelReceived;
@@ -62,10 +63,12 @@ final class ScriptedQuery {
 
     private final byte[] slugKey = UUID.randomUUID().toString().getBytes(UTF_8);
     private final List<String> words;
+    private final long clockOffsetMillis;
     private volatile long startEpochMillis;
     private volatile long endEpochMillis;
 
-    ScriptedQuery(QueryId id, String sql, Session session) {
+    ScriptedQuery(QueryId id, String sql, Session session, long clockOffsetMillis) {
+        this.clockOffsetMillis = clockOffsetMillis;
         this.id = id;
         this.sql = sql;
         this.session = session;
@@ -121,7 +124,7 @@ final class ScriptedQuery {
         long elapsedMillis = (end.isDone() ? endEpochMillis : System.currentTimeMillis()) - session.startEpochMillis();
         int taskCount = end.isDone() && !started ? 0 : 8;
         QueryStatistics statistics = new QueryStatistics(
-                session.startEpochMillis(),
+                session.startEpochMillis() + clockOffsetMillis,
                 0,
                 elapsedMillis,
                 end.isDone() ? 1 : 0.25,
@@ -157,7 +160,7 @@ final class ScriptedQuery {
                     case "INSERT", "EXPLAIN", "CALL", "ALTER" -> StatementEffect.CHANGE;
                     default -> StatementEffect.NONE;
                 },
-                false,
+                resumable,
                 null);
     }
 

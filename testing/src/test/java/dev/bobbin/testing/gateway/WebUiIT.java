@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -481,6 +483,220 @@ class WebUiIT {
             awaitText("Disk error");
             browser.get("about:blank");
         }
+    }
+
+    @Test
+    void userLinkOfTheUsagePageListsOnlyThatPeriod(@TempDir Path directory) {
+        try (ScriptedDeployment separate = new ScriptedDeployment(directory, 1, Map.of())) {
+            RawClient user = separate.startReadyGateway("gateway");
+            String earlierId = runQueryAt(separate, user, Instant.now().minus(Duration.ofHours(3)));
+            String recentId = getId(user.finish(user.post("pages 1")));
+            String liveId = getId(user.poll(user.post("wait")));
+            Await.until(() -> user.getJson("/api/v1/usage").required("queries").size() == 2);
+
+            browser.get(user.server() + "/ui/usage.html?period=hour");
+            awaitText(recentId);
+            assertThat(readFirstRow("users")).containsEntry("Queries", "1");
+            browser.findElement(By.cssSelector("#users a")).click();
+
+            Await.until(() ->
+                    getText().contains("SQL text or query ID") && getText().contains(recentId));
+            assertThat(getText()).doesNotContain(earlierId, liveId);
+            browser.get("about:blank");
+        }
+    }
+
+    /** In Berlin, the clocks went back from 03:00 to 02:00 on that night, which therefore has 15 hours. */
+    @Test
+    void lastNightOfSeveralGatewaysAndClustersSpansAChangeOfDaylightSavingTime(@TempDir Path directory) {
+        String storeUrl = EmbeddedStore.prepare(directory.resolve("store"), Configuration.of(Map.of()));
+        ChromeDriver berlin = startBrowser();
+        try (ScriptedDeployment shared = new ScriptedDeployment(
+                directory, 2, Map.of("gateway.store.url", storeUrl, "gateway.history.retention", "36500d"))) {
+            List<RawClient> gateways = List.of(shared.startReadyGateway("first"), shared.startReadyGateway("second"));
+            List<String> times = List.of("24T15:30", "24T16:30", "25T00:30", "25T01:30", "25T06:30", "25T07:30");
+            List<String> queryIds = new ArrayList<>();
+            for (int index = 0; index < times.size(); index++) {
+                Failure refusal = Failure.of(StandardErrorCode.QUERY_QUEUE_FULL, "The queue is full");
+                shared.clusters.getFirst().refusal = index < 3 ? null : refusal;
+                shared.clusters.getLast().refusal = index < 3 ? refusal : null;
+                queryIds.add(runQueryAt(
+                        shared, gateways.get(index % 2), Instant.parse("2026-10-%s:00Z".formatted(times.get(index)))));
+            }
+            berlin.executeCdpCommand("Emulation.setTimezoneOverride", Map.of("timezoneId", "Europe/Berlin"));
+            berlin.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", """
+                    const nowMillis = Date.parse("2026-10-25T11:00:00Z");
+                    Date = class extends Date {
+                      constructor(millis = nowMillis) { super(millis); }
+                      static now() { return nowMillis; }
+                    };"""));
+
+            for (String url : List.of(
+                    gateways.getFirst().server() + "/ui/usage.html?period=night",
+                    gateways.getLast().server() + "/ui/usage.html?from=2026-10-24T18:00&to=2026-10-25T08:00")) {
+                berlin.get(url);
+                Await.until(
+                        () -> !berlin.findElements(By.cssSelector("#users a")).isEmpty());
+                assertThat(berlin.findElements(By.cssSelector("#queries td:first-child")))
+                        .extracting(WebElement::getText)
+                        .containsExactlyInAnyOrderElementsOf(queryIds.subList(1, 5));
+                assertThat(berlin.findElement(By.cssSelector("#users td[data-heading=Queries]"))
+                                .getText())
+                        .isEqualTo("4");
+                assertThat(berlin.findElements(By.cssSelector(".bars [title*='1 queries']")))
+                        .extracting(bar -> bar.getDomAttribute("title").substring(11, 16))
+                        .containsExactly("18:30", "02:30", "02:30", "07:30");
+            }
+            assertThat(queryIds)
+                    .extracting(id -> new QueryId(id).getClusterId())
+                    .contains("c1", "c2");
+        } finally {
+            berlin.quit();
+        }
+    }
+
+    /** Runs a query while the clusters' clocks show {@code time}, and returns its ID once the usage has it. */
+    private static String runQueryAt(ScriptedDeployment target, RawClient user, Instant time) {
+        long offsetMillis = time.toEpochMilli() - System.currentTimeMillis();
+        target.clusters.forEach(cluster -> cluster.clockOffsetMillis = offsetMillis);
+        String queryId = getId(user.finish(user.post("pages 1")));
+        Await.until(() -> user.getJson("/api/v1/usage?from=0").toString().contains(queryId));
+        target.clusters.forEach(cluster -> cluster.clockOffsetMillis = 0);
+        return queryId;
+    }
+
+    @Test
+    void usagePageListsOnlyTheLostCoordinatorAfterAFailover(@TempDir Path directory) {
+        try (ScriptedDeployment separate = new ScriptedDeployment(directory, 1, Map.of())) {
+            ScriptedCluster cluster = separate.clusters.getFirst();
+            RawClient user = separate.startReadyGateway("gateway");
+            Await.until(
+                    () -> !user.getJson("/api/v1/usage").required("spoolPeaks").isEmpty());
+            cluster.setLeader(ScriptedCluster.NO_LEADER);
+            // A new leader has not heard from the workers and spool nodes yet.
+            cluster.nodes = List.of(
+                    new NodeStatus("coordinator0", "coordinator", "r1", "h1", 0, NodeState.DEAD, false, 0, 0, 0, 0),
+                    new NodeStatus("worker1", "worker", "r1", "h2", 0, NodeState.DEAD, false, 0, 0, 0, 0),
+                    new NodeStatus("spool1", "spool", "r2", "h3", 0, NodeState.SUSPECTED, false, 0, 0, 0, 0));
+            cluster.setLeader(1);
+            Await.until(() ->
+                    !user.getJson("/api/v1/usage").required("unhealthyNodes").isEmpty());
+            cluster.nodes = List.of();
+
+            browser.get(user.server() + "/ui/usage.html");
+            awaitText("coordinator0");
+            assertThat(getText()).doesNotContain("worker1", "spool1");
+            browser.get("about:blank");
+        }
+    }
+
+    @Test
+    void usagePageShowsAPeriodWithoutALeader(@TempDir Path directory) {
+        try (ScriptedDeployment separate = new ScriptedDeployment(directory, 1, Map.of())) {
+            RawClient user = separate.startReadyGateway("gateway");
+            separate.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+            Await.until(() ->
+                    !user.getJson("/api/v1/usage").required("unhealthyNodes").isEmpty());
+
+            browser.get(user.server() + "/ui/usage.html");
+            awaitText("NO LEADER");
+            assertThat(readFirstRow("nodes")).contains(entry("State", "NO LEADER"), entry("Cluster", "c1"));
+            browser.get("about:blank");
+        }
+    }
+
+    @Test
+    void stageTimesOmitTheWaitForAResume() {
+        deployment.clusters.getFirst().details = status -> {
+            QueryDetails details = createRetriedDetails(status);
+            long failureEpochMillis = status.statistics().createdEpochMillis()
+                    - Duration.ofMinutes(16).toMillis();
+            AttemptStatus inherited = new AttemptStatus(
+                    new AttemptId(new TaskId(status.queryId(), 0, 1), 0, 1, 0),
+                    "worker3",
+                    AttemptState.FAILED,
+                    false,
+                    failureEpochMillis - 10_000,
+                    failureEpochMillis,
+                    1,
+                    0,
+                    0,
+                    null,
+                    Failure.of(StandardErrorCode.GENERIC_INTERNAL_ERROR, "Earlier error"));
+            return new QueryDetails(
+                    status,
+                    details.stages(),
+                    Stream.concat(Stream.of(inherited), details.attempts().stream())
+                            .toList());
+        };
+        browser.get(client.finish(client.post("pages 1")).required("infoUri").asString());
+        awaitText("Earlier error");
+
+        assertThat(readFirstRow("stages")).containsEntry("Duration", "17.0 s");
+        assertThat(readFirstRow("failures")).containsEntry("After", "Before the resume");
+    }
+
+    @Test
+    void doubleClickOnResumeSendsOneCall() {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        String failedId = failResumably();
+        browser.get(client.server() + "/ui/query.html?" + failedId);
+        Await.until(() -> browser.findElement(By.id("resume")).isDisplayed());
+
+        // Both clicks precede the response, however slow the machine is.
+        browser.executeScript("const button = document.getElementById('resume'); button.click(); button.click()");
+
+        Await.until(() -> !browser.getCurrentUrl().endsWith(failedId));
+        assertThat(cluster.queries.values())
+                .filteredOn(query -> query.sql.contains(failedId))
+                .hasSize(1);
+    }
+
+    @Test
+    void resumeAppearsWhenALeaderReturns() {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        String failedId = failResumably();
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        try {
+            browser.get(client.server() + "/ui/query.html?" + failedId);
+            awaitText("EXCEEDED_TIME_LIMIT");
+            assertThat(browser.findElement(By.id("resume")).isDisplayed()).isFalse();
+        } finally {
+            cluster.setLeader(0);
+        }
+        Await.until(() -> browser.findElement(By.id("resume")).isDisplayed());
+    }
+
+    @Test
+    void historyLinksAFailedQueryToItsLatestRunAfterBothHaveExpired() {
+        String failedId = failResumably();
+        JsonNode second = client.post("CALL system.runtime.resume_query('%s')".formatted(failedId));
+        deployment.getQuery(second).started = true;
+        deployment.getQuery(second).finish(Optional.of(Failure.of(StandardErrorCode.EXCEEDED_TIME_LIMIT, "Limit")));
+        String latestId =
+                getId(client.finish(client.post("CALL system.runtime.resume_query('%s')".formatted(getId(second)))));
+        Await.until(() -> client.getJson("/api/v1/queries?state=FINISHED&text=" + latestId)
+                        .size()
+                == 1);
+        Stream.of(failedId, getId(second), latestId)
+                .map(QueryId::new)
+                .forEach(deployment.clusters.getFirst().queries::remove);
+
+        browser.get(client.server() + "/ui/query.html?" + failedId);
+        awaitText("Resumed as " + latestId + " FINISHED");
+        browser.findElement(By.linkText(latestId)).click();
+        awaitText("Resumes " + failedId);
+        assertThat(getText()).contains("INSERT " + MARKUP);
+    }
+
+    private static String failResumably() {
+        JsonNode write = client.poll(client.post("INSERT " + MARKUP));
+        ScriptedQuery query = deployment.getQuery(write);
+        query.resumable = true;
+        query.finish(Optional.of(Failure.of(StandardErrorCode.EXCEEDED_TIME_LIMIT, "Limit")));
+        Await.until(() ->
+                client.getJson("/api/v1/queries?state=FAILED&text=" + query.id).size() == 1);
+        return getId(write);
     }
 
     @Test

@@ -29,17 +29,25 @@ final class SlotAccounting {
     private int slotCount;
     private long usedMillis;
     private long usedAtBarrierMillis;
+    private long pauseMillis;
+    private long pauseAtBarrierMillis;
 
     private SlotAccounting() {}
 
-    /** @param workers by ID. A worker that is absent has a slot for each of its concurrent attempts. */
-    static SlotTime computeSlotTime(StageState stage, Map<String, WorkerInfo> workers) {
+    /**
+     * @param workers by ID. A worker that is absent has a slot for each of its concurrent attempts.
+     * @param createdEpochMillis the creation of the query. Only the attempts that a resumed query has inherited precede it.
+     */
+    static SlotTime computeSlotTime(StageState stage, Map<String, WorkerInfo> workers, long createdEpochMillis) {
         SlotAccounting accounting = new SlotAccounting();
         stage.getTasks().forEach(accounting::addTask);
         accounting.countChanges.forEach((workerId, changes) -> {
             WorkerInfo worker = workers.get(workerId);
             accounting.addWorker(changes, worker == null ? Integer.MAX_VALUE : worker.threadCount());
         });
+        if (accounting.startMillis < createdEpochMillis) {
+            accounting.addPauses(createdEpochMillis);
+        }
         return accounting.slotCount == 0 ? SlotTime.ZERO : accounting.toSlotTime();
     }
 
@@ -94,6 +102,25 @@ final class SlotAccounting {
         slotCount += peakCount;
     }
 
+    /** Sums the times before {@code createdEpochMillis} in which no attempt ran, because the query waited for its resume. */
+    private void addPauses(long createdEpochMillis) {
+        SortedMap<Long, Integer> changes = new TreeMap<>();
+        countChanges
+                .values()
+                .forEach(worker -> worker.forEach((millis, change) -> changes.merge(millis, change, Integer::sum)));
+        int attemptCount = 0;
+        long previousMillis = startMillis;
+        for (Map.Entry<Long, Integer> change : changes.entrySet()) {
+            if (attemptCount == 0) {
+                long pauseEndMillis = Math.min(change.getKey(), createdEpochMillis);
+                pauseMillis += Math.max(0, pauseEndMillis - previousMillis);
+                pauseAtBarrierMillis += Math.max(0, pauseEndMillis - Math.max(previousMillis, barrierStartMillis));
+            }
+            previousMillis = change.getKey();
+            attemptCount += change.getValue();
+        }
+    }
+
     /** A worker runs further attempts while some wait. Which waits they cover is not logged, so all are reduced by one factor. */
     private SlotTime toSlotTime() {
         long computingMillis = Math.min(cpuMillis, usedMillis);
@@ -102,7 +129,8 @@ final class SlotAccounting {
         long uncoveredSyncMillis = (long) (uncoveredFraction * syncMillis);
         long uncoveredDiscardedMillis = (long) (uncoveredFraction * discardedMillis);
         long uncoveredMemoryMillis = (long) (uncoveredFraction * memoryWaitMillis);
-        long barrierMillis = slotCount * Math.max(0, endMillis - barrierStartMillis) - usedAtBarrierMillis;
+        long barrierMillis =
+                slotCount * (Math.max(0, endMillis - barrierStartMillis) - pauseAtBarrierMillis) - usedAtBarrierMillis;
         return new SlotTime(
                 slotCount,
                 computingMillis,
@@ -116,7 +144,7 @@ final class SlotAccounting {
                         - uncoveredMemoryMillis,
                 uncoveredDiscardedMillis,
                 uncoveredMemoryMillis,
-                slotCount * (endMillis - startMillis) - usedMillis - barrierMillis,
+                slotCount * (endMillis - startMillis - pauseMillis) - usedMillis - barrierMillis,
                 barrierMillis);
     }
 }

@@ -132,7 +132,7 @@ final class StatusReporter {
 
     QueryDetails createDetails(Query query) {
         if (query.readsHiddenRows()) {
-            return new QueryDetails(createStatus(query), List.of(), List.of());
+            return new QueryDetails(createStatus(query), List.of(), List.of(), findUpdateCount(query));
         }
         Map<Integer, List<AttemptStatus>> liveByStageId = queries.find(query.getId()).stream()
                 .flatMap(run -> tasks.describeLiveAttempts(run).stream())
@@ -146,12 +146,19 @@ final class StatusReporter {
                     .filter(attempt -> attempt.attemptId().taskId().stageId() == stage.getId())
                     .toList();
             List<AttemptStatus> live = liveByStageId.getOrDefault(stage.getId(), List.of());
-            stages.add(describeStage(stage, live.size(), sumCpuMillis(stageUnapplied)));
+            stages.add(describeStage(query, stage, live.size(), sumCpuMillis(stageUnapplied)));
             stage.getTasks().forEach(task -> task.attempts().forEach(ended -> attempts.add(describeAttempt(ended))));
             stageUnapplied.forEach(ended -> attempts.add(describeAttempt(ended)));
             attempts.addAll(live);
         }
-        return new QueryDetails(createStatus(query), stages, attempts);
+        return new QueryDetails(createStatus(query), stages, attempts, findUpdateCount(query));
+    }
+
+    private static @Nullable Long findUpdateCount(Query query) {
+        Outcome outcome = query.getOutcome();
+        return outcome == null || outcome.result() == null || outcome.pages().isEmpty()
+                ? null
+                : outcome.result().findUpdateCount(outcome.pages().getFirst()).orElse(null);
     }
 
     /** Any live query needs a thread, since it cannot be planned without a worker. */
@@ -312,7 +319,7 @@ final class StatusReporter {
                 .sum();
     }
 
-    private StageStatus describeStage(StageState stage, int runningAttemptCount, long unappliedCpuMillis) {
+    private StageStatus describeStage(Query query, StageState stage, int runningAttemptCount, long unappliedCpuMillis) {
         StageTotals totals = stage.getTotals();
         return new StageStatus(
                 stage.getId(),
@@ -328,7 +335,8 @@ final class StatusReporter {
                 totals.outputRowCount(),
                 totals.outputBytes(),
                 totals.maxTaskOutputBytes(),
-                SlotAccounting.computeSlotTime(stage, context.getState().getKnownWorkers()),
+                SlotAccounting.computeSlotTime(
+                        stage, context.getState().getKnownWorkers(), query.getCreatedEpochMillis()),
                 sumOperators(stage));
     }
 
