@@ -32,7 +32,6 @@ import java.util.function.Consumer;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKBReader;
-import org.locationtech.jts.io.WKTWriter;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.StreamWriteFeature;
@@ -156,7 +155,7 @@ public final class ResultEncoder {
     private static String formatGeometry(byte[] value) {
         try {
             Geometry geometry = new WKBReader().read(value);
-            return BoundedText.collectText(writer -> new WKTWriter().write(geometry, writer));
+            return BoundedText.formatWkt(geometry, 2);
         } catch (ParseException e) {
             throw new IllegalArgumentException("A Geometry of " + value.length + " bytes is not WKB", e);
         }

@@ -20,7 +20,6 @@ import org.locationtech.jts.geom.util.LinearComponentExtracter;
 import org.locationtech.jts.geom.util.PointExtracter;
 import org.locationtech.jts.io.ParseException;
 import org.locationtech.jts.io.WKTReader;
-import org.locationtech.jts.io.WKTWriter;
 import org.locationtech.jts.io.geojson.GeoJsonReader;
 import org.locationtech.jts.io.geojson.GeoJsonWriter;
 import org.locationtech.jts.io.kml.KMLReader;
@@ -85,8 +84,7 @@ public final class GeometryTexts {
     }
 
     public static String formatWkt(GeometryValue value) {
-        String text = BoundedText.collectText(
-                writer -> new WKTWriter(value.hasZ() ? 3 : 2).write(value.getGeometry(), writer));
+        String text = BoundedText.formatWkt(value.getGeometry(), value.hasZ() ? 3 : 2);
         return text.replace(" Z(", " Z (").replace(" ZEMPTY", " Z EMPTY");
     }
 

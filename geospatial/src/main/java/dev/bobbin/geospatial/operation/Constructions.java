@@ -1,5 +1,6 @@
 package dev.bobbin.geospatial.operation;
 
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.geospatial.value.Geometries;
 import dev.bobbin.geospatial.value.GeometryErrors;
 import dev.bobbin.geospatial.value.YieldPoints;
@@ -17,8 +18,12 @@ import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.linearref.LinearLocation;
 import org.locationtech.jts.operation.linemerge.LineMerger;
+import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.polygonize.Polygonizer;
-import org.locationtech.jts.triangulate.VoronoiDiagramBuilder;
+import org.locationtech.jts.triangulate.DelaunayTriangulationBuilder;
+import org.locationtech.jts.triangulate.IncrementalDelaunayTriangulator;
+import org.locationtech.jts.triangulate.quadedge.QuadEdgeSubdivision;
+import org.locationtech.jts.triangulate.quadedge.Vertex;
 
 /** Builds geometries from others. */
 public final class Constructions {
@@ -139,10 +144,30 @@ public final class Constructions {
         if (sites.getEnvelopeInternal().maxExtent() == 0) {
             return Geometries.createCollection(List.of());
         }
-        VoronoiDiagramBuilder builder = new VoronoiDiagramBuilder();
-        builder.setSites(sites);
-        builder.setTolerance(tolerance);
-        return builder.getDiagram(Geometries.FACTORY);
+        Envelope box = new Envelope(sites.getEnvelopeInternal());
+        box.expandBy(box.getDiameter());
+
+        Geometry rectangle = Geometries.FACTORY.toGeometry(box);
+        // A cell is convex, but its rounded vertices can make its ring cross itself.
+        return Geometries.createCollection(
+                Geometries.listElements(triangulateSites(sites, box, tolerance).getVoronoiDiagram(Geometries.FACTORY))
+                        .stream()
+                        .map(Geometry::convexHull)
+                        .map(cell -> box.contains(cell.getEnvelopeInternal())
+                                ? cell
+                                : Overlays.computeOverlay(rectangle, cell, OverlayNG.INTERSECTION))
+                        .toList());
+    }
+
+    private static QuadEdgeSubdivision triangulateSites(Geometry sites, Envelope box, double tolerance) {
+        QuadEdgeSubdivision triangles = new QuadEdgeSubdivision(box, tolerance);
+        IncrementalDelaunayTriangulator triangulator = new IncrementalDelaunayTriangulator(triangles);
+        triangulator.forceConvex(false);
+        for (Coordinate site : DelaunayTriangulationBuilder.extractUniqueCoordinates(sites)) {
+            ThreadControl.yieldIfNeeded();
+            triangulator.insertSite(new Vertex(site));
+        }
+        return triangles;
     }
 
     /** Returns the points at the first {@code count} multiples of {@code fraction} of the length of a line that is not empty. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
@@ -14,19 +15,26 @@ import org.locationtech.jts.geom.MultiLineString;
 import org.locationtech.jts.geom.Point;
 import org.locationtech.jts.geom.Polygon;
 import org.locationtech.jts.geom.Polygonal;
+import org.locationtech.jts.geom.Puntal;
 import org.locationtech.jts.geom.TopologyException;
 import org.locationtech.jts.geom.util.GeometryFixer;
+import org.locationtech.jts.noding.snap.SnappingNoder;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
 import org.locationtech.jts.operation.overlayng.OverlayNGRobust;
 
 /** The set operations. As in Trino, an invalid operand is repaired if it makes one fail. */
 public final class Overlays {
+    private static final int SNAP_ULP_COUNT = 64;
+
     private Overlays() {}
 
     /** {@code operation} is a constant of {@link OverlayNG}. */
     public static Geometry computeOverlay(Geometry first, Geometry second, int operation) {
         Geometry result = computeWithRepair(
-                List.of(first, second), operands -> overlayPair(operands.getFirst(), operands.getLast(), operation));
+                List.of(first, second),
+                operands -> operands.stream().anyMatch(Overlays::isHeterogeneous)
+                        ? overlayPair(operands.getFirst(), operands.getLast(), operation)
+                        : OverlayNGRobust.overlay(operands.getFirst(), operands.getLast(), operation));
         // JTS splits lines wherever the operands meet.
         return result instanceof MultiLineString && !result.isEmpty() ? Constructions.mergeLines(result) : result;
     }
@@ -57,7 +65,7 @@ public final class Overlays {
     /** JTS overlays only geometries of one dimension each, so a collection is divided by dimension. */
     private static Geometry overlayPair(Geometry left, Geometry right, int operation) {
         if (!isHeterogeneous(left) && !isHeterogeneous(right)) {
-            return OverlayNGRobust.overlay(left, right, operation);
+            return overlaySnapped(left, right, operation);
         }
         Stream<Geometry> parts = switch (operation) {
             case OverlayNG.INTERSECTION ->
@@ -69,13 +77,34 @@ public final class Overlays {
         return uniteParts(parts.toList());
     }
 
+    /** A union of polygons has rounded vertices where their edges cross. Snapping puts those back on the edges of the other operand. */
+    private static Geometry overlaySnapped(Geometry left, Geometry right, int operation) {
+        double magnitude = Stream.of(left, right)
+                .filter(operand -> !operand.isEmpty())
+                .map(Geometry::getEnvelopeInternal)
+                .flatMapToDouble(box -> DoubleStream.of(box.getMinX(), box.getMaxX(), box.getMinY(), box.getMaxY()))
+                .map(Math::abs)
+                .max()
+                .orElse(0);
+        try {
+            return OverlayNG.overlay(left, right, operation, new SnappingNoder(SNAP_ULP_COUNT * Math.ulp(magnitude)));
+        } catch (TopologyException _) {
+            return OverlayNGRobust.overlay(left, right, operation);
+        }
+    }
+
     /** What lies on the lines of {@code collection} is not also intersected with its polygons, which would give a slightly moved copy. */
     private static Stream<Geometry> intersectAll(Geometry geometry, Geometry collection) {
         Stream.Builder<Geometry> intersections = Stream.builder();
         for (Geometry part : splitByDimension(Geometries.streamParts(geometry))) {
             Geometry rest = part;
             for (Geometry other : splitOperand(collection, part)) {
-                intersections.add(overlayPair(rest, other, OverlayNG.INTERSECTION));
+                if (part instanceof Polygonal && other instanceof Puntal && isHeterogeneous(geometry)) {
+                    // A point is not snapped, so it needs the original rings.
+                    intersectAll(other, geometry).forEach(intersections);
+                } else {
+                    intersections.add(overlayPair(rest, other, OverlayNG.INTERSECTION));
+                }
                 rest = other instanceof Polygonal ? rest : subtractPart(rest, other);
             }
         }

@@ -3,12 +3,15 @@ package dev.bobbin.geospatial.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.geospatial.value.Geometries;
 import dev.bobbin.geospatial.value.GeometryValue;
 import dev.bobbin.geospatial.value.WkbEncoder;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.locationtech.jts.geom.Coordinate;
 
 class GeometryTextsTest {
     @ParameterizedTest
@@ -62,5 +65,19 @@ class GeometryTextsTest {
                 .isEqualTo(8);
         assertThatThrownBy(() -> GeometryTexts.parseKml(polygon.formatted(ring, ring)))
                 .hasMessageContaining("2 of its 3 coordinates elements");
+    }
+
+    @Test
+    void wktKeepsEveryBitOfACoordinate() {
+        Random random = new Random(1);
+        for (int round = 0; round < 2000; round++) {
+            Coordinate vertex = new Coordinate(
+                    random.nextDouble(-1, 1), Math.scalb(random.nextDouble(), random.nextInt(-1074, 1023)));
+            byte[] bytes = WkbEncoder.encodeValue(Geometries.FACTORY.createPoint(vertex), 0);
+
+            assertThat(GeometryTexts.parseWkt(GeometryTexts.formatWkt(new GeometryValue(bytes, 0, bytes.length, false)))
+                            .getCoordinate())
+                    .isEqualTo(vertex);
+        }
     }
 }

@@ -1,6 +1,7 @@
 package dev.bobbin.geospatial.operation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.bobbin.geospatial.format.GeometryTexts;
 import dev.bobbin.geospatial.value.Geometries;
@@ -91,5 +92,31 @@ class ConstructionsTest {
                         .distinct())
                 .hasSize(1)
                 .allMatch(text -> text.contains("POLYGON"));
+    }
+
+    @Test
+    void voronoiCellsCoverTheirBoxAndHaveTheNearestSite() {
+        Random random = new Random(3);
+        for (int round = 0; round < 2000; round++) {
+            Geometry points = round == 0
+                    ? GeometryTexts.parseWkt("MULTIPOINT ((0 0), (0.1 0), (0.2 0), (0.3 0))")
+                    : createGridPoints(random);
+            Geometry cells = Constructions.computeVoronoiPolygons(points, 0);
+            List<Coordinate> sites =
+                    Stream.of(points.getCoordinates()).distinct().toList();
+
+            assertThat(cells.getNumGeometries()).as("%s", points).isEqualTo(sites.size() == 1 ? 0 : sites.size());
+            assertThat(cells.getArea())
+                    .as("%s", points)
+                    .isCloseTo(cells.getEnvelopeInternal().getArea(), within(1e-6));
+            for (Geometry cell : Geometries.listElements(cells)) {
+                assertThat(cell.isValid()).as("%s of %s", cell, points).isTrue();
+                assertThat(sites)
+                        .as("%s of %s", cell, points)
+                        .anyMatch(site -> Stream.of(cell.getCoordinates())
+                                .allMatch(vertex -> sites.stream()
+                                        .allMatch(other -> vertex.distance(site) <= vertex.distance(other) + 1e-6)));
+            }
+        }
     }
 }

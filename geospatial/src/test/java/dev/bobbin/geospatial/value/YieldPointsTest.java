@@ -107,4 +107,13 @@ class YieldPointsTest {
         assertThat(line.getGeometry().getNumPoints()).isEqualTo(vertices.length);
         return line;
     }
+
+    @Test
+    void triangulationYieldsForEachSite() {
+        Geometry sites = Geometries.FACTORY.createMultiPointFromCoords(
+                Arrays.copyOf(createRandomLine(1).getGeometry().getCoordinates(), 100));
+
+        assertThat(countYieldsInMethod("triangulateSites", () -> Constructions.computeVoronoiPolygons(sites, 0)))
+                .isGreaterThanOrEqualTo(100);
+    }
 }
