@@ -191,7 +191,8 @@ public final class RegexMatcher {
         }
         int start = index == 0 ? getStart() : matcher.getRegion().beg[index];
         int end = index == 0 ? getEnd() : matcher.getRegion().end[index];
-        return start < 0 || end < 0 ? null : text.slice(start, end - start);
+        // If the last iteration of a counted repetition is empty, Joni can report the end of an earlier one.
+        return start < 0 || end < 0 ? null : text.slice(start, Math.max(end - start, 0));
     }
 
     int getGroupIndex(Slice name) {

@@ -8,7 +8,6 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.registry.CatalogLoader;
-import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Test;
 class RegexGroupTest {
     /** Joni reports a group whose start offset is after its end offset. */
     @Test
-    @ExpectedFailure("repeated-empty-group-has-reversed-bounds")
     void repeatedGroupCapturesItsEmptyIteration() {
         try (LocalQueryRunner runner = new LocalQueryRunner(CatalogLoader.load(Configuration.of(Map.of())))) {
             LocalQueryRunner.Result result = assertDoesNotThrow(() ->
