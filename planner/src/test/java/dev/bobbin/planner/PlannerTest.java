@@ -2,6 +2,7 @@ package dev.bobbin.planner;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.bobbin.core.config.Configuration;
@@ -17,9 +18,11 @@ import dev.bobbin.planner.statement.PlannedStatement.Rows;
 import dev.bobbin.planner.statement.PlannedStatement.UpdateSession;
 import dev.bobbin.planner.syntax.QueryLimits;
 import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.spi.registry.Catalogs;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,5 +202,15 @@ class PlannerTest {
                 List.of(),
                 0,
                 0);
+    }
+
+    @Test
+    void longChainOfFunctionsIsRefusedBeforeThePlanningTimeout() {
+        String sql = IntStream.range(1, 900)
+                .mapToObj(index ->
+                        ", FUNCTION f%d(x bigint) RETURNS bigint RETURN f%d(x) + 1".formatted(index, index - 1))
+                .collect(Collectors.joining("", "WITH FUNCTION f0(x bigint) RETURNS bigint RETURN x", " SELECT 1"));
+        assertThatThrownBy(() -> new Planner(Catalogs.of(Map.of())).plan(sql, Session.of("test", null, null, 0)))
+                .hasMessageContaining("Use fewer nested calls");
     }
 }

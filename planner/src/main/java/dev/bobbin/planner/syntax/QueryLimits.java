@@ -21,6 +21,8 @@ public final class QueryLimits {
     /** Operators in one expression, counting the operand of BETWEEN, NULLIF or a simple CASE once for each use. */
     public static final int MAX_EXPRESSION_SIZE = 1_000_000;
 
+    /** Operators that the expansion of SQL functions processes, counting each once for every call and assignment that precedes or encloses it. */
+    public static final long MAX_ROUTINE_WORK = 50_000_000;
     /** Fields and elements in one type, at all levels. */
     public static final int MAX_TYPE_SIZE = 10_000;
 

@@ -1,5 +1,8 @@
 package dev.bobbin.planner.analyzer.expression;
 
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIf;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createIsNull;
+import static dev.bobbin.planner.analyzer.expression.ExpressionFactory.createNull;
 import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
 import dev.bobbin.functions.expression.CallProperties;
@@ -8,6 +11,7 @@ import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzed.ExpressionRewriter;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ExpressionProperties;
 import io.trino.sql.tree.DereferenceExpression;
 import io.trino.sql.tree.ExistsPredicate;
@@ -29,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 record FunctionVariables(Map<String, Expression> values, ExpressionScope scope) {
     /** Repeating a value may add this many operators to an expression, which prevents exponential growth. */
     private static final int MAX_REPEATED_OPERATOR_COUNT = 500;
+    /** Each earlier statement rewrites the expression of the later ones, so a large one gets no more copies. */
+    private static final int MAX_SIZE_WITH_REPETITIONS = 2_000;
 
     FunctionVariables with(String name, Expression value) {
         Map<String, Expression> updated = new HashMap<>(values);
@@ -39,6 +45,7 @@ record FunctionVariables(Map<String, Expression> values, ExpressionScope scope) 
     Expression analyze(Node node) {
         Expression result = ExpressionAnalyzer.analyze(node, scope.withInterceptor(this::intercept));
         SharedOperand.checkSize(result, node);
+        scope.context().addRoutineWork(ExpressionProperties.countNodes(result), node);
         return result;
     }
 
@@ -68,7 +75,7 @@ record FunctionVariables(Map<String, Expression> values, ExpressionScope scope) 
     }
 
     /**
-     * Returns {@code body} for {@code value}. The value is inlined, so that it is evaluated only where the result needs it. It
+     * Returns {@code body} for {@code value}, and raises the value's error even if the result does not need it. The value is inlined. It
      * is bound to a lambda parameter instead if it is not deterministic, if a loop reads it, if a TRY of the body would catch its error, or if its copies would be large.
      */
     Expression bindValue(Expression value, Node node, BiFunction<Expression, FunctionVariables, Expression> body) {
@@ -76,22 +83,54 @@ record FunctionVariables(Map<String, Expression> values, ExpressionScope scope) 
             return body.apply(value, this);
         }
         ColumnReference placeholder = scope.context().createSymbol(value.type());
-        Expression template = body.apply(placeholder, new FunctionVariables(values, scope.enterLambda(Map.of())));
-        UnaryOperator<Expression> substitute = replacement ->
-                ExpressionRewriter.rewrite(template, part -> placeholder.equals(part) ? replacement : null);
+        Expression rest = body.apply(placeholder, new FunctionVariables(values, scope.enterLambda(Map.of())));
+        int restSize = ExpressionProperties.countNodes(rest);
+        scope.context().addRoutineWork(restSize, node);
+        boolean needsCheck = CallProperties.canRejectValues(value) && !isAlwaysEvaluated(placeholder, rest);
+        // The condition is never true. Unlike a lambda, it disappears for a constant value, so that a filter is still
+        // pushed down.
+        Expression checked =
+                needsCheck ? createIf(createIsNull(createIsNull(placeholder)), createNull(rest.type()), rest) : rest;
+        long copyCount = countUses(checked, placeholder) - 1;
         boolean canInline = CallProperties.isDeterministic(value)
+                && copyCount * ExpressionProperties.countNodes(value)
+                        <= (restSize <= MAX_SIZE_WITH_REPETITIONS ? MAX_REPEATED_OPERATOR_COUNT : 0)
                 && !CallProperties.containsCall(
-                        template,
+                        rest,
                         call -> call.name().equals(Operators.LOOP)
                                 && countUses(call.arguments().getLast(), placeholder) > 0)
                 && !ExpressionProperties.readsFailingColumnInTry(
-                        template, column -> column.equals(placeholder) ? value : column)
-                && (countUses(template, placeholder) - 1) * ExpressionProperties.countNodes(value)
-                        <= MAX_REPEATED_OPERATOR_COUNT;
+                        rest, column -> column.equals(placeholder) ? value : column);
+        UnaryOperator<Expression> substitute = replacement -> ExpressionRewriter.rewrite(
+                canInline ? checked : rest, part -> placeholder.equals(part) ? replacement : null);
         Expression result =
                 canInline ? substitute.apply(value) : SharedOperand.applyLambda(value, scope.lambdaDepth(), substitute);
         SharedOperand.checkSize(result, node);
         return result;
+    }
+
+    /** Returns whether {@code expression} fails in each row in which {@code symbol} does. */
+    private static boolean isAlwaysEvaluated(ColumnReference symbol, Expression expression) {
+        if (!(expression instanceof Expression.Call call)) {
+            return symbol.equals(expression);
+        }
+        if (call.arguments().isEmpty() || CallProperties.catchesErrors(call)) {
+            return false;
+        }
+        return switch (call.name()) {
+            case Operators.AND, Operators.OR -> false;
+            case Operators.CASE, Operators.COALESCE ->
+                isAlwaysEvaluated(symbol, call.arguments().getFirst());
+            case Operators.ROW, Operators.ARRAY ->
+                call.arguments().stream().anyMatch(argument -> isAlwaysEvaluated(symbol, argument));
+            // A null argument suppresses the errors of the later ones.
+            default ->
+                call.arguments().stream().noneMatch(Calls::isNullLiteral)
+                        && call.arguments().stream()
+                                .filter(argument -> !(argument instanceof Expression.Literal))
+                                .limit(1)
+                                .anyMatch(argument -> isAlwaysEvaluated(symbol, argument));
+        };
     }
 
     private static long countUses(Expression expression, ColumnReference symbol) {

@@ -206,23 +206,21 @@ public final class SqlFunction {
 
     /** Returns the body, with the parameters from {@code index} on added to {@code variables}. */
     private Expression bindParameters(List<? extends Expression> arguments, int index, FunctionVariables variables) {
-        if (index < arguments.size()) {
-            return variables.assignValue(
-                    getParameterName(index), arguments.get(index), next -> bindParameters(arguments, index + 1, next));
+        if (index == arguments.size()) {
+            return FunctionBody.of(returnType)
+                    .translateStatements(List.of(node.getStatement().orElseThrow()), variables, _ -> {
+                        throw createError(
+                                MISSING_RETURN, node, "Function %s must end with a RETURN statement", node.getName());
+                    });
         }
-        Expression body = FunctionBody.of(returnType)
-                .translateStatements(List.of(node.getStatement().orElseThrow()), variables, _ -> {
-                    throw createError(
-                            MISSING_RETURN, node, "Function %s must end with a RETURN statement", node.getName());
-                });
-        if (node.getRoutineCharacteristics().stream()
-                .anyMatch(each -> each instanceof NullInputCharacteristic nulls && !nulls.isCalledOnNull())) {
-            for (int parameter = 0; parameter < arguments.size(); parameter++) {
-                body = createIf(
-                        createIsNull(variables.analyze(getParameterName(parameter))), createNull(returnType), body);
-            }
-        }
-        return body;
+        boolean returnsNullOnNull = node.getRoutineCharacteristics().stream()
+                .anyMatch(each -> each instanceof NullInputCharacteristic nulls && !nulls.isCalledOnNull());
+        return variables.assignValue(getParameterName(index), arguments.get(index), next -> {
+            Expression rest = bindParameters(arguments, index + 1, next);
+            return returnsNullOnNull
+                    ? createIf(createIsNull(next.analyze(getParameterName(index))), createNull(returnType), rest)
+                    : rest;
+        });
     }
 
     private Identifier getParameterName(int index) {

@@ -5,6 +5,7 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.QUERY_HAS_TOO_MANY_STA
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import dev.bobbin.core.error.Redaction;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.SimpleType;
@@ -65,6 +66,7 @@ public final class AnalysisContext implements SourceLoader {
     private NameContext names;
     private int symbolCount;
     private int relationCount;
+    private long routineWork;
     private int privilegedReadCount;
 
     /** {@code parameterValues} is null to describe a prepared statement, whose parameters are then untyped nulls. */
@@ -322,6 +324,18 @@ public final class AnalysisContext implements SourceLoader {
                     node,
                     "Query has more than %s tables and sub-queries once its WITH queries are expanded",
                     QueryLimits.MAX_RELATION_COUNT);
+        }
+    }
+
+    /** Counts the operators that the expansion of a SQL function has processed. Each enclosing call or statement processes them again. */
+    public void addRoutineWork(int operatorCount, Node node) {
+        routineWork += operatorCount;
+        if (routineWork > QueryLimits.MAX_ROUTINE_WORK) {
+            throw createError(
+                    StandardErrorCode.QUERY_TEXT_TOO_LARGE,
+                    node,
+                    "Expanding the SQL functions processes more than %s operators. Use fewer nested calls or statements",
+                    QueryLimits.MAX_ROUTINE_WORK);
         }
     }
 }
