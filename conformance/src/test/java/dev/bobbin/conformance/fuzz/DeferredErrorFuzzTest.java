@@ -54,6 +54,10 @@ class DeferredErrorFuzzTest {
     private static final String KINDS = "JOIN kinds k ON k.kind = r.kind AND GUARD";
     private static final String PER_KIND = "FROM refs r WHERE r.kind = k.kind";
 
+    private static final String NUMBERED =
+            "(SELECT *, kind + 100 * (row_number() OVER (ORDER BY g) % 3) number FROM refs) r";
+    private static final String KINDS_BY_NUMBER =
+            "FROM kinds k WHERE k.kind BETWEEN r.number % 100 AND r.number % 100 AND GUARD";
     private static final List<String> QUERIES = List.of(
             "SELECT count(*), sum(r.id) FROM refs r " + KINDS + " WHERE CONDITION AND CONDITION",
             "SELECT count(*) FROM refs r WHERE CONDITION AND r.kind IN (SELECT kind FROM kinds k WHERE GUARD)",
@@ -107,6 +111,41 @@ class DeferredErrorFuzzTest {
             "SELECT count(*) FROM refs r JOIN orders o ON o.id = VALUE " + KINDS
                     + " WHERE 0 < (SELECT count(*) FROM kinds x WHERE x.kind BETWEEN r.g AND o.g)");
 
+    private static final List<String> SUBQUERY_GUARDS = List.of(
+            // The outer rows of the next sub-queries cannot be computed twice.
+            "SELECT count(*) FROM " + NUMBERED + " WHERE CONDITION AND 0 < (SELECT count(*) " + KINDS_BY_NUMBER + ")",
+            "SELECT count(*) FROM " + NUMBERED + " WHERE EXISTS (SELECT 1 " + KINDS_BY_NUMBER
+                    + " GROUP BY k.valid HAVING count(*) > 0) AND CONDITION",
+            "SELECT count(*) FROM " + NUMBERED
+                    + " JOIN orders o ON o.price = r.g AND CONDITION WHERE 0 < (SELECT count(*) " + KINDS_BY_NUMBER
+                    + ")",
+            "SELECT count(*) FROM " + NUMBERED + ", LATERAL (SELECT k.kind " + KINDS_BY_NUMBER
+                    + " ORDER BY 1 LIMIT 1) WHERE CONDITION",
+            "SELECT count(*) FROM " + NUMBERED
+                    + " WHERE CONDITION AND EXISTS (SELECT 1 FROM (SELECT k.kind, random() x " + KINDS_BY_NUMBER
+                    + ") a FULL JOIN (SELECT 1) b(y) ON a.kind = b.y WHERE x < 2)",
+            "SELECT count(*) FROM refs r WHERE CONDITION AND 0 < (SELECT count(*) FROM kinds k WHERE k.kind BETWEEN r.kind AND r.kind AND GUARD AND IF(r.g < 9, true, fail('')))",
+            // The guard is in a later sub-query.
+            "SELECT count(*) FROM refs r WHERE EXISTS (SELECT 1 FROM orders o WHERE o.id = VALUE) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE NOT EXISTS (SELECT 1 FROM orders o WHERE o.g = r.g AND o.id = VALUE) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE EXISTS (SELECT 1 FROM orders o WHERE o.price = r.g AND o.id < VALUE) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE VALUE IN (SELECT id FROM orders o WHERE o.g = r.g) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE VALUE NOT IN (SELECT g FROM orders) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE r.g NOT IN (SELECT g FROM orders o WHERE o.id = VALUE) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE 100 < (SELECT sum(price) FROM orders o WHERE o.id = VALUE) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE 10 < (SELECT count(*) FROM orders o WHERE o.id < VALUE) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE 10 < (SELECT max(price + VALUE) FROM orders o WHERE o.id = r.g) AND LAST_SUBQUERY",
+            "SELECT count(*) FROM refs r WHERE (r.g = 1 OR EXISTS (SELECT 1 FROM orders o WHERE o.id = VALUE)) AND LAST_SUBQUERY",
+            // The guard leaves no outer row.
+            "SELECT count(*) FROM kinds k JOIN orders o ON o.price = k.kind AND o.g = 0 AND o.id < 1 AND GUARD WHERE 0 < (SELECT sum(g) FROM refs r WHERE VALUE = o.id)");
+
+    private static final List<String> LAST_SUBQUERIES = List.of(
+            "r.kind IN (SELECT kind FROM kinds k WHERE GUARD)",
+            "EXISTS (SELECT 1 FROM kinds k WHERE k.kind = r.kind AND GUARD)",
+            "EXISTS (SELECT 1 FROM kinds k WHERE k.kind * 2 = r.kind * 2 AND GUARD)",
+            "NOT EXISTS (SELECT 1 FROM kinds k WHERE k.kind = r.kind AND NOT GUARD)",
+            "0 < (SELECT count(*) FROM kinds k WHERE k.kind BETWEEN r.kind AND r.kind AND GUARD)");
+
     /** The halves of each group cancel each other, apart from {@code v}. */
     private static final List<String> SUMS = List.of(
             "SELECT sum(VALUE), avg(VALUE) FROM refs",
@@ -131,11 +170,23 @@ class DeferredErrorFuzzTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void rowRaisesItsErrorOnlyIfNothingDropsIt(long seed) {
+        assertGuardDecides(QUERIES, seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void everySubqueryOfAClauseCanDropARow(long seed) {
+        assertGuardDecides(SUBQUERY_GUARDS, seed);
+    }
+
+    private static void assertGuardDecides(List<String> queries, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        String template = chooseJoin(QUERIES.get((int) (seed % QUERIES.size())), random)
+        String template = chooseJoin(queries.get((int) (seed % queries.size())), random)
                 .replaceFirst("CONDITION", chooseElement(CONDITIONS, random))
                 .replace("CONDITION", chooseElement(CONDITIONS, random));
-        String sql = template.replace("VALUE", chooseElement(VALUES, random));
+        String value = chooseElement(VALUES, random);
+        template = template.replace("LAST_SUBQUERY", chooseElement(LAST_SUBQUERIES, random));
+        String sql = template.replace("VALUE", value);
 
         assertSameRows(
                 sql.replace("GUARD", "k.valid"),

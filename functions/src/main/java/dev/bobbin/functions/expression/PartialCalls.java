@@ -5,6 +5,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
 import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.CharType;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
@@ -149,8 +150,17 @@ final class PartialCalls {
                 || (Types.isText(source) && Types.isText(target))
                 || (Types.isDateTime(source) && Types.isDateTime(target))
                 || (Types.isNumeric(source) && Types.isNumeric(target) && !hasSmallRange(target))
-                || source == SimpleType.BOOLEAN
+                || (source == SimpleType.BOOLEAN && canRepresentBooleans(target))
                 || (source != SimpleType.JSON && target.equals(VarcharType.VARCHAR)));
+    }
+
+    private static boolean canRepresentBooleans(Type type) {
+        return switch (type) {
+            case VarcharType text -> text.length() >= "false".length();
+            case CharType text -> text.length() >= "false".length();
+            case DecimalType decimal -> decimal.precision() > decimal.scale();
+            default -> true;
+        };
     }
 
     private static boolean isZero(Value value) {

@@ -1,10 +1,12 @@
 package dev.bobbin.functions.expression;
 
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.cast.FromJsonCast;
+import dev.bobbin.functions.kernel.Errors;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -17,10 +19,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates projections. A deterministic call that occurs more than once, and at least once for every row, is computed
- * first and becomes an extra input column.
+ * first and becomes an extra input column. An operand that follows a null, or a match in an IN list, is not needed. It is shared until it fails,
+ * unless it is expected to.
  */
 final class SharedProjection implements CompiledProjection {
     private final Map<Expression, Integer> occurrenceCounts = new HashMap<>();
@@ -31,8 +35,18 @@ final class SharedProjection implements CompiledProjection {
     private final List<CompiledExpression> evaluators;
     private final EvaluatorFactory factory;
     private final int inputWidth;
+    private final List<Expression> expressions;
+    private final boolean sharesFailingOperands;
+    private @Nullable SharedProjection fallback;
 
     SharedProjection(List<Expression> expressions, EvaluatorFactory factory) {
+        // The fallback would draw other random values.
+        this(expressions, factory, expressions.stream().allMatch(CallProperties::isDeterministic));
+    }
+
+    private SharedProjection(List<Expression> expressions, EvaluatorFactory factory, boolean sharesFailingOperands) {
+        this.expressions = expressions;
+        this.sharesFailingOperands = sharesFailingOperands;
         this.factory = factory;
         outputTypes = Expressions.getTypes(expressions);
         inputWidth = expressions.stream()
@@ -53,12 +67,23 @@ final class SharedProjection implements CompiledProjection {
                     0,
                     outputTypes.stream().map(type -> Vector.of(type, List.of())).toArray(Vector[]::new));
         }
+        if (fallback != null) {
+            return fallback.evaluate(input);
+        }
         Batch extended = input;
         if (!sharedEvaluators.isEmpty()) {
             extended =
                     new Batch(input.rowCount(), Arrays.copyOf(input.columns(), inputWidth + sharedEvaluators.size()));
             for (int i = 0; i < sharedEvaluators.size(); i++) {
-                extended.columns()[inputWidth + i] = sharedEvaluators.get(i).evaluate(extended);
+                try {
+                    extended.columns()[inputWidth + i] = sharedEvaluators.get(i).evaluate(extended);
+                } catch (BobbinException e) {
+                    if (!sharesFailingOperands || !Errors.isCaughtByTry(e)) {
+                        throw e;
+                    }
+                    fallback = new SharedProjection(expressions, factory, false);
+                    return fallback.evaluate(input);
+                }
             }
         }
         Vector[] columns = new Vector[evaluators.size()];
@@ -86,7 +111,7 @@ final class SharedProjection implements CompiledProjection {
         }
     }
 
-    private static boolean isEvaluatedForEveryRow(Call call, int argumentIndex) {
+    private boolean isEvaluatedForEveryRow(Call call, int argumentIndex) {
         return switch (call.name()) {
             case String _ when CallProperties.catchesErrors(call) -> false;
             case Operators.AND, Operators.OR, Operators.CASE, Operators.COALESCE -> argumentIndex == 0;
@@ -94,7 +119,9 @@ final class SharedProjection implements CompiledProjection {
                 argumentIndex == 0
                         || !(FunctionRegistry.isNullPropagating(call.name())
                                 || call.name().equals(Operators.IN))
-                        || !CallProperties.needsGuard(call.arguments().get(argumentIndex));
+                        || !(sharesFailingOperands
+                                ? CallProperties.needsGuard(call.arguments().get(argumentIndex))
+                                : CallProperties.canFail(call.arguments().get(argumentIndex)));
         };
     }
 

@@ -11,10 +11,14 @@ import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.decorrelation.SubqueryPlanner;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.Comparison;
+import dev.bobbin.planner.logical.ComputeNode;
 import dev.bobbin.planner.logical.FilterNode;
+import dev.bobbin.planner.logical.JoinNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.LogicalRelation;
+import dev.bobbin.planner.logical.Speculation;
+import dev.bobbin.planner.logical.UnnestNode;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -40,16 +44,33 @@ final class ExpressionConverter {
         return inputs.get(index);
     }
 
-    void addFilter(Expression predicate) {
+    /** @param precedesSubquery whether a later conjunct has a sub-query, which can drop the rows for which those of {@code predicate} fail */
+    void addFilter(Expression predicate, boolean precedesSubquery) {
+        LogicalNode outer = inputs.getFirst();
         List<Expression> conjuncts = Expressions.splitConjuncts(convert(predicate));
+        if (precedesSubquery) {
+            inputs.set(0, markJoins(inputs.getFirst(), outer));
+        }
         inputs.set(0, FilterNode.create(inputs.getFirst(), conjuncts));
     }
 
+    /** Defers the errors of the operators that join sub-queries to {@code outer}. The decorrelation has marked their right inputs. */
+    @SuppressWarnings("ReferenceEquality")
+    private static LogicalNode markJoins(LogicalNode node, LogicalNode outer) {
+        if (node == outer) {
+            return node;
+        }
+        LogicalNode marked = switch (node) {
+            case JoinNode join -> join.withSides(markJoins(join.left(), outer), join.right());
+            case FilterNode _, ComputeNode _, UnnestNode _ -> node.rewriteInputs(input -> markJoins(input, outer));
+            default -> node;
+        };
+        return Speculation.rewriteExpressions(marked, Speculation.SPECULATIVE::markExpression);
+    }
+
     Expression convert(Expression expression) {
-        Expression converted = nodeConverter
-                .getSimplifier()
-                .simplify(
-                        ExpressionRewriter.rewrite(nodeConverter.getCallSites().assignIds(expression), this::replace));
+        Expression converted = nodeConverter.simplify(
+                ExpressionRewriter.rewrite(nodeConverter.getCallSites().assignIds(expression), this::replace));
         return nodeConverter.hasSecureView()
                 ? ExpressionRewriter.rewrite(converted, ExpressionConverter::restrictToRowValues)
                 : converted;

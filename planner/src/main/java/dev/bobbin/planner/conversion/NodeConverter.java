@@ -1,7 +1,12 @@
 package dev.bobbin.planner.conversion;
 
+import com.google.common.collect.Lists;
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.expression.CallProperties;
+import dev.bobbin.functions.expression.SessionDependence;
+import dev.bobbin.functions.expression.SessionOverride;
+import dev.bobbin.functions.signature.FunctionProperty;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
@@ -155,12 +160,17 @@ public final class NodeConverter {
         ExpressionConverter converter = new ExpressionConverter(this, scope, input.node());
         // Each sub-query is joined to the rows that the earlier conjuncts keep, which also filter the domain of its
         // correlation. A conjunct whose errors cannot be deferred follows the sub-queries, which may guard it.
-        Expressions.splitConjuncts(predicate).stream()
+        List<Expression> conjuncts = Expressions.splitConjuncts(predicate).stream()
                 .sorted(Comparator.comparing(ExpressionProperties::failsImmediately)
                         .thenComparing(Subqueries::containsSubquery)
                         .thenComparing(conjunct ->
                                 Subqueries.containsSubquery(conjunct) && CallProperties.canRejectValues(conjunct)))
-                .forEach(converter::addFilter);
+                .toList();
+        int lastSubquery =
+                Lists.transform(conjuncts, Subqueries::containsSubquery).lastIndexOf(true);
+        for (int index = 0; index < conjuncts.size(); index++) {
+            converter.addFilter(conjuncts.get(index), index < lastSubquery);
+        }
         return input.withNode(converter.getInput(0));
     }
 

@@ -126,16 +126,15 @@ final class CorrelationLifter {
         BitSet innerIds = input.node().getOutputIds();
         BitSet otherIds = Columns.subtract(Columns.getIds(input.conjuncts()), innerIds);
         ComputeBuilder compute = new ComputeBuilder(allocator, Speculation.SPECULATIVE.markNode(input.node()));
-        // No other conjunct can drop a row for which the only key fails.
-        Speculation keySpeculation = input.getJoinConjuncts().size() > 1 ? Speculation.SPECULATIVE : Speculation.NONE;
+
         List<ColumnReference> keys = new ArrayList<>(input.domain().values());
         List<Expression> conjuncts = new ArrayList<>();
         for (Expression conjunct : input.conjuncts()) {
             Optional<Equality> equality = Equality.find(conjunct, otherIds, innerIds);
             if (equality.isPresent()
                     && !CallProperties.needsGuard(equality.get().right())) {
-                ColumnReference key =
-                        compute.add(keySpeculation.markExpression(equality.get().right()));
+                ColumnReference key = compute.add(
+                        Speculation.SPECULATIVE.markExpression(equality.get().right()));
                 keys.add(key);
                 conjuncts.add(
                         new Equality(equality.get().left(), key, equality.get().nullsEqual()).toExpression());

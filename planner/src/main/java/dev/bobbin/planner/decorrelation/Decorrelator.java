@@ -42,8 +42,10 @@ public final class Decorrelator {
             return new JoinNode(JoinKind.INNER, outer, subquery, List.of());
         }
         if (SharedCorrelation.isNeeded(outer, subquery)) {
-            SharedCorrelation shared = new SharedCorrelation(outer, subquery, allocator);
-            return joinLateral(shared.getOuter(), shared.rewrite(subquery));
+            return FailingConjuncts.applyAboveJoin(outer, rows -> {
+                SharedCorrelation shared = new SharedCorrelation(rows, subquery, allocator);
+                return joinLateral(shared.getOuter(), shared.rewrite(subquery));
+            });
         }
         return switch (subquery) {
             case FilterNode filter -> filter.withInput(joinLateral(outer, filter.input()));
@@ -57,17 +59,21 @@ public final class Decorrelator {
     /** Rewrites a join of any kind but FULL whose right input reads the columns of its left input. */
     public LogicalNode decorrelate(JoinNode join) {
         if (SharedCorrelation.isNeeded(join.left(), join.right())) {
-            SharedCorrelation shared = new SharedCorrelation(join.left(), join.right(), allocator);
-            return decorrelate(join.withSides(shared.getOuter(), shared.rewrite(join.right())));
+            return FailingConjuncts.applyAboveJoin(join.left(), rows -> {
+                SharedCorrelation shared = new SharedCorrelation(rows, join.right(), allocator);
+                return decorrelate(join.withSides(shared.getOuter(), shared.rewrite(join.right())));
+            });
         }
         boolean isExact = DomainBuilder.needsExactDomain(join.left(), join.right());
         CorrelationLifter.Lifted lifted =
                 new CorrelationLifter(allocator, this, join.left(), isExact).lift(join.right());
         if (!DomainBuilder.canBuild(join.left(), lifted.domain().keySet(), isExact)) {
-            return !DomainBuilder.canBuild(join.left(), lifted.domain().keySet(), false)
-                            && RowwiseDecorrelator.supports(join.left(), join.right())
-                    ? new RowwiseDecorrelator(allocator).decorrelate(join)
-                    : decorrelate(join.withSides(SharedNode.create(join.left()), join.right()));
+            return FailingConjuncts.applyAboveJoin(
+                    join.left(),
+                    rows -> !DomainBuilder.canBuild(rows, lifted.domain().keySet(), false)
+                                    && RowwiseDecorrelator.supports(rows, join.right())
+                            ? new RowwiseDecorrelator(allocator).decorrelate(join.withSides(rows, join.right()))
+                            : decorrelate(join.withSides(SharedNode.create(rows), join.right())));
         }
         ExactCorrelation exact =
                 new ExactCorrelation(join.left(), lifted.domain().keySet(), allocator);
@@ -87,12 +93,16 @@ public final class Decorrelator {
         CorrelationLifter lifter = new CorrelationLifter(allocator, this, outer, isExact);
         CorrelationLifter.Grouped grouped = lifter.group(lifter.lift(aggregate.input()));
         if (!DomainBuilder.canBuild(outer, grouped.lifted().domain().keySet(), isExact)) {
-            return !DomainBuilder.canBuild(outer, grouped.lifted().domain().keySet(), false)
-                            && RowwiseDecorrelator.supports(outer, aggregate)
-                    ? new RowwiseDecorrelator(allocator)
-                            .decorrelate(new JoinNode(JoinKind.INNER, outer, aggregate, List.of()))
-                    : joinGlobalAggregate(SharedNode.create(outer), aggregate);
+            return FailingConjuncts.applyAboveJoin(
+                    outer,
+                    rows -> !DomainBuilder.canBuild(
+                                            rows, grouped.lifted().domain().keySet(), false)
+                                    && RowwiseDecorrelator.supports(rows, aggregate)
+                            ? new RowwiseDecorrelator(allocator)
+                                    .decorrelate(new JoinNode(JoinKind.INNER, rows, aggregate, List.of()))
+                            : joinGlobalAggregate(SharedNode.create(rows), aggregate));
         }
+
         ExactCorrelation exact =
                 new ExactCorrelation(outer, grouped.lifted().domain().keySet(), allocator);
         if (exact.isNeeded()) {

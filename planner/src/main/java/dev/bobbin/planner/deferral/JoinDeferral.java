@@ -104,6 +104,20 @@ final class JoinDeferral {
         if (getPairs().errors().isEmpty() && join.conjuncts().stream().noneMatch(CallProperties::canRejectValues)) {
             return getPairs();
         }
+        Optional<JoinNode> checked = checkKeysAtOnce();
+        if (checked.isPresent()) {
+            JoinNode hashed = checked.get();
+            return new JoinDeferral(
+                            hashed,
+                            left.withNode(hashed.left()),
+                            right.withNode(hashed.right()),
+                            DeferralScope.NONE,
+                            testedOutputs,
+                            readerMayStopEarly,
+                            allocator,
+                            estimator)
+                    .build();
+        }
         chooseKeys();
         if (kind != JoinKind.INNER && !canCopyInputs()) {
             left = left.findErrors(listHashedExpressions()).isEmpty()
@@ -138,6 +152,17 @@ final class JoinDeferral {
             addRightErrors();
         }
         return uniteFailingPairs();
+    }
+
+    /** Returns the join with {@link CheckedKeys}, if it can have no second join and reads no undefined value. */
+    private Optional<JoinNode> checkKeysAtOnce() {
+        return kind != JoinKind.INNER
+                        && !canCopyInputs()
+                        && LogicalNodes.countNodes(right.node()) <= MAX_COPIED_NODE_COUNT
+                        && right.errors().isEmpty()
+                        && left.findErrors(join.getExpressions()).isEmpty()
+                ? CheckedKeys.rewriteJoin(join.withSides(left.node(), right.node()), allocator)
+                : Optional.empty();
     }
 
     /** Returns the errors of both inputs, with their join by the original condition. */

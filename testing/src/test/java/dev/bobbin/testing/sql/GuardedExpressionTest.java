@@ -469,9 +469,22 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("long-series-of-failing-keys-is-not-hashed")
     void eachParsedKeyOfALongSeriesIsHashed() {
-        assertThat(explainSeriesOfParsedKeys("kind")).doesNotContainPattern("HashJoin \\w+ on \\S+ = \\S+ where");
+        // The only joins with one key and a filter are those that probe with the failing rows alone.
+        assertThat(explainSeriesOfParsedKeys("kind"))
+                .doesNotContainPattern("HashJoin \\w+ on (?!expression\\S* = kind)\\S+ = \\S+ where")
+                .contains("case(not(error_of(CAST(text AS bigint)) IS NULL), kind, NULL)");
+    }
+
+    @Test
+    @ExpectedFailure("long-series-of-failing-keys-is-not-hashed")
+    void eachParsedKeyOfALongSeriesOfInnerJoinsIsHashed() {
+        assertThat(explainQuery(IntStream.range(0, 8)
+                        .mapToObj(
+                                " JOIN refs s%1$s ON s%1$s.amount = CAST(r.text AS bigint) + %1$s AND s%1$s.kind = r.kind + %1$s"
+                                        ::formatted)
+                        .collect(Collectors.joining("", "SELECT count(*) FROM refs r", ""))))
+                .doesNotContainPattern("HashJoin \\w+ on \\S+ = \\S+ where");
     }
 
     @Test
@@ -520,5 +533,14 @@ class GuardedExpressionTest {
                 .as("%s %s", sql, outcome.errorMessage())
                 .hasSize(2)
                 .endsWith("[" + expected + "]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"CAST(kind = 0 AS decimal(1, 1)) = 0", "CAST(kind = 1 AS varchar(4)) = 'true'"})
+    void castOfABooleanRunsAfterJoins(String condition) {
+        assertValue(
+                "SELECT count(*) FROM refs WHERE id + kind IN (SELECT id + 1 FROM refs WHERE kind = 1) AND id IN (SELECT id FROM refs WHERE kind = 1) AND "
+                        + condition,
+                500);
     }
 }
