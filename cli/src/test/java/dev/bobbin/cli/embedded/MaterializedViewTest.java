@@ -50,6 +50,9 @@ class MaterializedViewTest {
     private static final String REFRESH = "REFRESH MATERIALIZED VIEW mv";
     private static final String INSERT = "INSERT INTO private.sales VALUES ('eu', 100)";
 
+    @TempDir
+    Path directory;
+
     private Catalogs catalogs;
     private LocalQueryRunner runner;
     private Planner planner;
@@ -59,7 +62,7 @@ class MaterializedViewTest {
     private Map<String, String> properties = Map.of();
 
     @BeforeEach
-    void createTable(@TempDir Path directory) throws IOException {
+    void createTable() throws IOException {
         Configuration configuration = Configuration.of(Map.of(
                 "catalog.lake.type", "iceberg",
                 "catalog.lake.location", directory.toString(),
@@ -181,6 +184,20 @@ class MaterializedViewTest {
         assertThat(runQuery("owner", freshness)).isEqualTo("[[STALE]]");
         assertThat(runQuery("owner", "SELECT count(*) FROM private.base")).isEqualTo("[[0]]");
         assertError("owner", SUM, "VIEW_IS_STALE");
+    }
+
+    @Test
+    void viewWithADamagedSourceIsListed() throws IOException {
+        executeAll("CREATE MATERIALIZED VIEW mv" + QUERY, REFRESH);
+        try (Stream<Path> files = Files.walk(directory.resolve("private"))) {
+            for (Path file : files.filter(path -> path.toString().endsWith(".metadata.json"))
+                    .toList()) {
+                Files.writeString(file, "{");
+            }
+        }
+        planner = new Planner(CatalogLoader.load(Configuration.of(
+                Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", directory.toString()))));
+        assertState("UNKNOWN", "[[2, 11]]");
     }
 
     @Test

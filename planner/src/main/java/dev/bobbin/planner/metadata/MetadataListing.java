@@ -31,6 +31,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,8 +122,7 @@ final class MetadataListing {
                                 name -> views.findView(name).map(stored -> {
                                     MaterializedView.Refresh refresh =
                                             stored.view().refresh();
-                                    MaterializedViews.Freshness freshness =
-                                            views.getFreshness(refresh, SourceLoader.UNCACHED);
+                                    MaterializedViews.Freshness freshness = findFreshness(views, name, refresh);
                                     return MetadataRows.createRow(
                                             name.catalog(),
                                             name.schema(),
@@ -140,6 +140,20 @@ final class MetadataListing {
                                                     : stored.view().sql());
                                 }))))
                 .flatMap(Optional::stream);
+    }
+
+    /** A damaged source is no reason to omit its view, which a job that refreshes stale views would then skip. */
+    private static MaterializedViews.Freshness findFreshness(
+            MaterializedViews views, TableName name, MaterializedView.@Nullable Refresh refresh) {
+        try {
+            return views.getFreshness(refresh, SourceLoader.UNCACHED);
+        } catch (BobbinException e) {
+            if (!isDefectOfTable(e)) {
+                throw e;
+            }
+            LOG.warn("A source of materialized view {} is unreadable: {}", name, e.getMessage());
+            return MaterializedViews.Freshness.UNKNOWN;
+        }
     }
 
     Optional<TableDefinition> findDefinition(TableName name) {
