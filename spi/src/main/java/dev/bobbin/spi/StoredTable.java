@@ -38,6 +38,21 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     }
 
     @Override
+    public boolean canRefuseValues(Column column) {
+        return contents.canRefuseValues(column);
+    }
+
+    @Override
+    public boolean isPathColumn(Column column) {
+        return contents.isPathColumn(column);
+    }
+
+    @Override
+    public Optional<OriginalName> findOriginalName() {
+        return contents.findOriginalName();
+    }
+
+    @Override
     public List<String> listBranches() {
         return contents.listBranches();
     }

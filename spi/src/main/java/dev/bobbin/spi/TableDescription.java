@@ -10,6 +10,8 @@ import java.util.Optional;
 
 /** The columns and statistics of one version of a table. Equal data gives equal results from every method. Statistics may be loaded when they are first requested. */
 public interface TableDescription {
+    record OriginalName(String schema, String table) {}
+
     List<Column> getColumns();
 
     /** Returns the {@link HiddenColumns} that a scan can read too. */
@@ -28,6 +30,24 @@ public interface TableDescription {
 
     /** Returns what distinguishes the table from any other that has had its name, if the catalog knows that. */
     default Optional<String> findIdentity() {
+        return Optional.empty();
+    }
+
+    /**
+     * Returns whether a scan can fail for single values of {@code column}, and does so only in the rows that pass its filter. Where rows are hidden
+     * from the user above such a scan, its filter reads only {@link #isPathColumn path columns}.
+     */
+    default boolean canRefuseValues(Column column) {
+        return false;
+    }
+
+    /** Returns whether the value of {@code column} follows from the partition or the file of a row. */
+    default boolean isPathColumn(Column column) {
+        return false;
+    }
+
+    /** Returns the name under which the table was created, if its storage shows that. It differs from the present one after a rename. */
+    default Optional<OriginalName> findOriginalName() {
         return Optional.empty();
     }
 

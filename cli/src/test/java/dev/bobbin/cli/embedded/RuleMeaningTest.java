@@ -3,10 +3,13 @@ package dev.bobbin.cli.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
 import dev.bobbin.planner.metadata.FunctionPath;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither the restricted user's session, nor another rule, nor a rename changes which rows a row filter or a view of a denied table hides. */
@@ -58,6 +62,11 @@ class RuleMeaningTest {
                         "CREATE TABLE contracts (region, signed) AS VALUES ('EU', TIMESTAMP '2020-01-04 12:00:00 UTC')",
                         "CREATE TABLE invoices AS TABLE contracts",
                         "CREATE TABLE staging.draft AS TABLE contracts",
+                        """
+                        CREATE TABLE hourly AS SELECT 'EU' region, t signed, CAST(t AS timestamp) wall, CAST(CAST(t AS timestamp) AS varchar) text
+                        FROM (SELECT date_add('hour', h, TIMESTAMP '1969-11-01 00:00:00 UTC') t FROM UNNEST(sequence(0, 2000)) u(h)
+                            UNION ALL SELECT date_add('hour', h, TIMESTAMP '2019-12-30 00:00:00 UTC') FROM UNNEST(sequence(0, 200)) u(h))""",
+                        "CREATE TABLE staging.hourly AS TABLE hourly",
                         "CREATE TABLE members (name, region, grade) AS VALUES ('ann', 'US', 1)",
                         "CREATE TABLE areas (name, area) AS VALUES ('ann', 'EU')",
                         "CREATE TABLE canceled (code, note) AS VALUES ('US', 'EU')",
@@ -91,18 +100,39 @@ class RuleMeaningTest {
                 "hour(coalesce(now(), signed)) > 8",
                 "signed < now() - INTERVAL '1' MONTH",
                 "hour(signed AT LOCAL) > 8",
-                "EXISTS (SELECT 1 FROM (SELECT now() t) WHERE hour(t) > 8)"
+                "EXISTS (SELECT 1 FROM (SELECT now() t) WHERE hour(t) > 8)",
+                "signed > date_add('day', -30, now())",
+                "wall > now() - INTERVAL '30' DAY",
+                "signed > date_trunc('day', now())",
+                "hour(from_unixtime(to_unixtime(signed))) > 8",
+                "CAST(text AS timestamp with time zone) < TIMESTAMP '2020-01-01 00:00:00 UTC'",
+                "TRY_CAST(text AS timestamp with time zone) IN (VALUES TIMESTAMP '2020-01-01 00:00:00 UTC')",
+                "hour(signed) IN (VALUES hour(now()), 12)",
+                "any_match(ARRAY[wall], t -> t > current_timestamp)",
+                "current_timezone() = 'Europe/Berlin'"
             })
-    void conditionInTheSessionsZoneNeedsTheConfiguredZone(String condition) {
-        assertConditionIsApplied(condition, ANN);
-        assertConditionIsRefused(condition, createSession("UTC", "en-US", Map.of()), "SET TIME ZONE 'Europe/Berlin'");
+    void conditionIsEvaluatedInTheConfiguredZone(String condition) {
+        assertConditionIgnoresTheSession(condition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "format_datetime(signed, 'EEE') <> 'Sat'",
+                "date_format(signed, '%M') = 'January'",
+                "format('%.1f', 1.5e0) = '1.5'"
+            })
+    void conditionIsEvaluatedInTheDefaultLocale(String condition) {
+        assertConditionIgnoresTheSession(condition);
     }
 
     @Test
-    void conditionWithLocalizedTextNeedsTheDefaultLocale() {
-        String condition = "format_datetime(signed, 'EEE') <> 'Sat'";
-        assertConditionIsApplied(condition, ANN);
-        assertConditionIsRefused(condition, createSession("Europe/Berlin", "de-DE", Map.of()), "locale");
+    void usersOwnExpressionsKeepTheSessionsZone() {
+        String sql =
+                "SELECT count(*) FROM hourly a JOIN (SELECT CAST(CAST(wall AS timestamp with time zone) AT TIME ZONE 'UTC' AS timestamp(6)) t FROM %s) b ON a.wall = b.t WHERE hour(from_unixtime(0)) = 9";
+        String rule = "{\"table\": \"hourly\", \"access\": \"read\", \"filter\": \"wall < now()\"}";
+        assertThat(readRows(rule, sql.formatted("hourly"), FOREIGN_SESSION))
+                .isEqualTo(List.of(List.of(Value.of(1466 - 9))));
     }
 
     @ParameterizedTest
@@ -131,7 +161,9 @@ class RuleMeaningTest {
                 "SELECT DISTINCT date(signed AT LOCAL) x FROM contracts UNION ALL SELECT current_date",
                 "SELECT max(from_unixtime(length(region))) x FROM contracts",
                 "SELECT IF(date(signed) < current_date, 'past', 'future') x FROM contracts",
-                "SELECT region, code FROM contracts LEFT JOIN blocked ON code = region"
+                "SELECT region, code FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT region, coalesce(code, 'none') x, IF(code IS NULL, 'no', 'yes') y FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT region, count(*) / nullif(count(code), 0) x FROM contracts LEFT JOIN blocked ON code = region GROUP BY 1"
             })
     void viewFormatsItsColumnsForTheSession(String query) {
         assertThatCode(() -> planStatement(NO_RULE, createViewOf(query), FOREIGN_SESSION))
@@ -141,11 +173,21 @@ class RuleMeaningTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT IF(date(signed) < current_date, region) x FROM contracts",
+                "SELECT IF(date(signed) < current_date, region) x FROM staging.hourly",
                 "SELECT CASE format_datetime(signed, 'EEE') WHEN 'Sat' THEN NULL ELSE region END x FROM contracts",
                 "SELECT region FROM (SELECT region, format_datetime(signed, 'EEE') d FROM contracts) WHERE d <> 'Sat'",
-                "SELECT (SELECT max(region) FROM contracts WHERE format_datetime(signed, 'EEE') <> 'Sat') x",
+                "SELECT (SELECT max(region) FROM contracts WHERE format_datetime(signed, 'EEE') <> 'Sat') x"
+            })
+    void conditionInTheSelectListOfAViewIgnoresTheSession(String query) {
+        assertThat(readRows(NO_RULE, createViewOf(query), createSession("America/Los_Angeles", "de-DE", Map.of())))
+                .containsExactlyInAnyOrderElementsOf(runner.execute(query, ANN).rows());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "SELECT IF(region NOT IN (SELECT code FROM blocked), signed) x FROM contracts",
+                "SELECT IF(code IS NULL, signed) x FROM (SELECT * FROM contracts LEFT JOIN blocked ON code = region)",
                 "SELECT (SELECT max(area) FROM areas WHERE region = c.region) x FROM contracts c"
             })
     void conditionInTheSelectListOfAViewIsChecked(String query) {
@@ -175,8 +217,8 @@ class RuleMeaningTest {
     @Test
     void filterOfAViewFollowsTheDefinitionsOfItsColumns() {
         String rule = "{\"table\": \"weekdays\", \"access\": \"read\", \"filter\": \"%s\"}";
-        assertThatThrownBy(() -> planStatement(rule.formatted("weekday <> 'Sat'"), "TABLE weekdays", FOREIGN_SESSION))
-                .hasMessageContaining("locale");
+        assertThat(readRows(rule.formatted("weekday <> 'Sat'"), "TABLE weekdays", FOREIGN_SESSION))
+                .isEmpty();
         assertThatCode(() -> planStatement(rule.formatted("current_user = 'ann'"), "TABLE weekdays", FOREIGN_SESSION))
                 .doesNotThrowAnyException();
     }
@@ -265,21 +307,125 @@ class RuleMeaningTest {
         assertThatCode(() -> planStatement(NO_RULE, sql, OWNER)).doesNotThrowAnyException();
     }
 
-    @Test
-    @ExpectedFailure("view-excludes-by-count")
-    void viewThatExcludesByACountOfAFilteredTableIsRefused() {
-        String query = createView("(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) = 0");
-        assertThatThrownBy(() -> planStatement(NO_RULE, query, ANN)).hasMessageContaining("Access Denied");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) = 0",
+                "1 > (SELECT count(*) FROM blocked b WHERE b.code = invoices.region)",
+                "(SELECT count(*) FROM canceled c WHERE c.note = invoices.region) < 1",
+                "0 IN (SELECT count(*) FROM blocked b WHERE b.code = invoices.region)",
+                "(SELECT b.code FROM blocked b WHERE b.code = invoices.region) IS NULL",
+                "region IS DISTINCT FROM (SELECT max(code) FROM blocked)",
+                "region > (SELECT max(code) FROM blocked)",
+                "coalesce((SELECT false FROM blocked b WHERE b.code = invoices.region), true)",
+                "IF(region IN (SELECT code FROM blocked), false, true)",
+                "NOT contains((SELECT array_agg(code) FROM blocked), region)",
+                "cardinality(array_intersect((SELECT array_agg(code) FROM blocked), ARRAY[region])) = 0",
+                "region IN (SELECT area FROM (SELECT area, code FROM areas LEFT JOIN blocked ON code = area) WHERE code IS NULL)",
+                "region IN (WITH j AS (SELECT area, code c FROM blocked RIGHT JOIN areas ON code = area) SELECT area FROM j WHERE coalesce(c, '') = '')",
+                "region IN (SELECT area FROM areas LEFT JOIN blocked ON code = area GROUP BY 1 HAVING count(code) = 0)",
+                "region IN (SELECT area FROM (SELECT area, count(code) OVER (PARTITION BY area) n FROM areas LEFT JOIN blocked ON code = area) WHERE n = 0)",
+                "region IN (SELECT area FROM areas LEFT JOIN LATERAL (SELECT code FROM blocked WHERE code = areas.area) ON true WHERE code IS NULL)",
+                "region IN (SELECT area FROM areas LEFT JOIN blocked ON code = area WHERE NOT coalesce(code = 'EU', false))",
+                "region IN (SELECT area FROM areas, canceled WHERE NOT starts_with(note, area))",
+                "region IN (SELECT area FROM areas, canceled WHERE note <> area)"
+            })
+    void exclusionByAValueOfARestrictedTableIsRefused(String condition) {
+        assertConditionIsRefused(condition, ANN, "excludes rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) > 0",
+                "(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) <> 0",
+                "(SELECT count(*) FROM areas a WHERE a.area = invoices.region) = 0",
+                "region = (SELECT code FROM blocked LIMIT 1)",
+                "region = (SELECT max(code) FROM blocked)",
+                "region <= (SELECT max(code) FROM blocked)",
+                "region LIKE (SELECT code || '%' FROM blocked)",
+                "(SELECT b.code FROM blocked b WHERE b.code = invoices.region) IS NOT NULL",
+                "contains((SELECT array_agg(code) FROM blocked), region)",
+                "coalesce((SELECT bool_or(code = 'EU') FROM blocked), false)",
+                "region = 'US' OR EXISTS (SELECT 1 FROM blocked WHERE code IS NULL)",
+                "IF(EXISTS (SELECT 1 FROM blocked), true, region = 'US')",
+                "region IN (SELECT note FROM canceled)",
+                "region IN (SELECT area FROM areas LEFT JOIN blocked ON code = area WHERE code <> 'US')"
+            })
+    void inclusionByARestrictedTableIsApplied(String condition) {
+        assertConditionIsApplied(condition, ANN);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            CASE WHEN region IN (SELECT b.code FROM blocked b) THEN '***' ELSE region END | false
+            IF(EXISTS (SELECT 1 FROM blocked), NULL, region) | false
+            IF(EXISTS (SELECT 1 FROM blocked), substr(region, 2), region) | false
+            IF((SELECT count(*) FROM blocked) = 0, region) | false
+            IF(EXISTS (SELECT 1 FROM blocked), region, '***') | true
+            IF(EXISTS (SELECT 1 FROM blocked), region, substr(region, 2)) | true
+            IF(EXISTS (SELECT 1 FROM areas), NULL, region) | true
+            """)
+    void maskMustNotShowMoreBecauseOfAFilteredTable(String mask, boolean isApplied) {
+        String rule =
+                "{\"table\": \"invoices\", \"access\": \"read\", \"columns\": [{\"name\": \"region\", \"mask\": \"%s\"}]}";
+        Throwable error = catchThrowable(() -> planStatement(rule.formatted(mask), "TABLE invoices", ANN));
+        if (isApplied) {
+            assertThat(error).isNull();
+        } else {
+            assertThat(error).hasMessageContaining("excludes rows");
+        }
     }
 
     /** The runner has no access rules, like another engine. */
     @Test
-    @ExpectedFailure("foreign-rename-ends-rule")
     void ruleFollowsATableThatAnotherEngineRenames() {
         runner.execute("CREATE TABLE bonuses AS TABLE contracts", OWNER);
-        runner.execute("ALTER TABLE bonuses RENAME TO awards", OWNER);
-        assertThatThrownBy(() -> planStatement("{\"table\": \"bonuses\", \"access\": \"none\"}", "TABLE awards", ANN))
+        runner.execute("ALTER TABLE bonuses RENAME TO staging.moved", OWNER);
+        runner.execute("ALTER TABLE staging.moved RENAME TO hr.awards", OWNER);
+        String denial = "{\"table\": \"bonuses\", \"access\": \"none\"}";
+        String filter = "{\"schema\": \"hr\", \"table\": \"%s\", \"access\": \"read\", \"filter\": \"false\"}";
+        String view = createViewOf("TABLE awards");
+
+        for (String sql : List.of("TABLE awards", "TABLE \"awards$files\"")) {
+            assertThatThrownBy(() -> planStatement(denial, sql, ANN)).hasMessageContaining("Access Denied");
+        }
+        assertThatThrownBy(() -> planStatement(filter.formatted("bonuses"), view, ANN))
                 .hasMessageContaining("Access Denied");
+        assertThat(readRows(filter.formatted("bonuses|awards"), "TABLE awards", ANN))
+                .isEmpty();
+        assertThat(readRows("{\"table\": \"awards\", \"access\": \"read\"}, " + denial, "TABLE awards", ANN))
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure("misspelled-rule-restricts-nothing")
+    void misspelledDenialDoesNotOpenItsTable() {
+        assertThatThrownBy(
+                        () -> planStatement("{\"table\": \"invoises\", \"access\": \"none\"}", "TABLE invoices", ANN))
+                .hasMessageContaining("Access Denied");
+    }
+
+    private static List<List<Value>> readRows(String rule, String sql, Session session) {
+        PlannedStatement statement = assertDoesNotThrow(() -> planStatement(rule, sql, session));
+        return statement instanceof PlannedStatement.Rows constant
+                ? constant.rows()
+                : runner.execute((PlannedStatement.Query) statement, session).rows();
+    }
+
+    /** A filter or a view gives every session the rows that the same text gives its owner in the configured zone and locale. */
+    private static void assertConditionIgnoresTheSession(String condition) {
+        List<List<Value>> expected = runner.execute("SELECT signed FROM hourly invoices WHERE " + condition, ANN)
+                .rows();
+        String rule = createFilterRule(condition)
+                .replace("\"invoices\"", "\"hourly\"")
+                .replace("invoices.", "hourly.");
+        String view = createViewOf("SELECT signed FROM staging.hourly invoices WHERE " + condition);
+        for (Session session : List.of(ANN, FOREIGN_SESSION, createSession("America/Los_Angeles", "en-US", Map.of()))) {
+            assertThat(readRows(rule, "SELECT signed FROM hourly", session))
+                    .containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(readRows(NO_RULE, view, session)).containsExactlyInAnyOrderElementsOf(expected);
+        }
     }
 
     private static void assertConditionIsApplied(String condition, Session session) {

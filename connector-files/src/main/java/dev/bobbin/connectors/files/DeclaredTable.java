@@ -77,6 +77,16 @@ final class DeclaredTable implements TableContents, ColumnarTable {
     }
 
     @Override
+    public boolean canRefuseValues(Column column) {
+        return !isPathColumn(column);
+    }
+
+    @Override
+    public boolean isPathColumn(Column column) {
+        return directory.isDeclaredPathColumn(column);
+    }
+
+    @Override
     public List<Column> getColumns() {
         return schema.columns();
     }

@@ -87,6 +87,16 @@ final class LargeParquetTable implements TableContents, ColumnarTable {
     }
 
     @Override
+    public boolean canRefuseValues(Column column) {
+        return !isPathColumn(column);
+    }
+
+    @Override
+    public boolean isPathColumn(Column column) {
+        return isPathColumn.test(column);
+    }
+
+    @Override
     public List<Column> getColumns() {
         return schema.columns();
     }

@@ -6,10 +6,14 @@ import com.google.common.collect.Lists;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.parquet.ColumnBinding;
+import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.ParquetFooter;
+import dev.bobbin.formats.parquet.type.PrimitiveTypes;
 import dev.bobbin.formats.table.ColumnarFile;
 import dev.bobbin.formats.table.ColumnarTable;
 import dev.bobbin.plan.expression.Expression;
@@ -148,7 +152,22 @@ final class ParquetTable extends CountedTable implements TableContents, Columnar
         return sampler.getSample(column);
     }
 
-    private boolean isPathColumn(Column column) {
+    /** Numbers and text are refused only if they are converted to another type. */
+    @Override
+    public boolean canRefuseValues(Column column) {
+        boolean isPlain = Types.isNumeric(column.type())
+                || Types.isText(column.type())
+                || column.type() == SimpleType.BOOLEAN
+                || column.type() == SimpleType.DATE;
+        return files.stream()
+                .flatMap(file -> file.findField(column).stream())
+                .anyMatch(field -> !(isPlain
+                        && field instanceof ParquetField.Primitive stored
+                        && column.type().equals(PrimitiveTypes.getType(stored.element()))));
+    }
+
+    @Override
+    public boolean isPathColumn(Column column) {
         return files.stream().allMatch(file -> file.findField(column).isEmpty());
     }
 

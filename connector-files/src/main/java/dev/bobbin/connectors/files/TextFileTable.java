@@ -44,6 +44,16 @@ record TextFileTable(
     private static final long MAX_SPLIT_BYTES = 128 << 20;
 
     @Override
+    public boolean canRefuseValues(Column column) {
+        return !isPathColumn(column);
+    }
+
+    @Override
+    public boolean isPathColumn(Column column) {
+        return files.stream().allMatch(head -> findPartitionValue(head, column).isPresent());
+    }
+
+    @Override
     public List<Column> getColumns() {
         return columns;
     }

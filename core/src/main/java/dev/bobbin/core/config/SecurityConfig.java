@@ -47,7 +47,7 @@ public final class SecurityConfig {
     public static final ConfigKey<ZoneId> RULE_TIME_ZONE = new ConfigKey<>(
             "security.rule-time-zone",
             "UTC",
-            "Time zone that a session needs for a row filter, a mask or a view of a denied table that depends on the session's zone.",
+            "Time zone in which a row filter, a mask or a condition in a view of a denied table is evaluated, instead of the session's.",
             value -> {
                 try {
                     return ZoneId.of(value);

@@ -50,6 +50,24 @@ public record Session(
                 randomSeed);
     }
 
+    public Session withTimeZoneAndLocale(String newTimeZone, String newLocale) {
+        return new Session(
+                user,
+                groups,
+                source,
+                catalog,
+                schema,
+                newTimeZone,
+                newLocale,
+                properties,
+                preparedStatements,
+                transactionId,
+                clientTags,
+                clientCapabilities,
+                startEpochMillis,
+                randomSeed);
+    }
+
     public Session withGroups(@Nullable List<String> newGroups) {
         return new Session(
                 user,

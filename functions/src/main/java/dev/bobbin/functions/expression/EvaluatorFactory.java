@@ -155,6 +155,7 @@ final class EvaluatorFactory {
             case Operators.TRY_CAST -> createTryCast(arguments.getFirst(), call.type());
             case Operators.CAST -> createCast(arguments.getFirst(), call.type());
             case Operators.IN -> createIn(call);
+            case Operators.IN_SESSION -> SessionOverride.parse(call).compile(this, context);
             case Operators.IS_NULL -> SpecialForms.createIsNull(create(arguments.getFirst()));
             case Operators.ROW ->
                 SpecialForms.createRow(arguments.stream().map(this::create).toList());

@@ -77,6 +77,7 @@ final class PartialCalls {
                         && (!Types.isIntegral(type)
                                 || call.arguments().getLast().equals(new Literal(type, Value.of(-1))));
             case Operators.CAST -> isNarrowingCast(call.arguments().getFirst().type(), type);
+            case Operators.IN_SESSION -> canOverflow(SessionOverride.parse(call).call());
             case "date_add", "from_unixtime" -> true;
             default -> false;
         };
@@ -116,6 +117,7 @@ final class PartialCalls {
                         && !hasLiteralOptions(call)
                         && !(arguments.getLast() instanceof Call index
                                 && index.name().equals("$pattern_locate"));
+            case Operators.IN_SESSION -> isPartial(SessionOverride.parse(call).call());
             case "greatest", "least" -> !CallProperties.hasScalarArguments(call);
             case String name when UNIT_FUNCTIONS.contains(name) -> !(arguments.getFirst() instanceof Literal);
             case String name when OPTION_FUNCTIONS.contains(name) -> !hasLiteralOptions(call);

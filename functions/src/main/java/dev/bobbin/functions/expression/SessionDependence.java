@@ -12,19 +12,26 @@ import dev.bobbin.functions.sqljson.SqlJsonFunctions;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Operators;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
-/** Tells whether a call's result can depend on the session's time zone or locale. It omits the functions of the current time. */
+/** Tells whether a call's result can depend on the session's time zone or locale.  */
 public final class SessionDependence {
+    private static final Set<String> CLOCK_FUNCTIONS = Set.of("now", "current_date", "$current_timestamp");
     private static final Pattern MYSQL_TEXT_FIELD = Pattern.compile("%[abMprW]");
     private static final Pattern JODA_TEXT_FIELD = Pattern.compile("[GEaz]|MMM");
     private static final Pattern LOCALIZED_SPECIFIER = Pattern.compile("%[^s]");
 
     private SessionDependence() {}
 
-    /** A function that creates a zoned value from arguments without a zone is taken to use the session's, unless it is known not to. */
+    /** Returns whether {@code call} can have another result in a session with another zone or locale, the functions of the current time included. */
+    public static boolean usesTimeZoneOrLocale(Call call) {
+        return CLOCK_FUNCTIONS.contains(call.name()) || usesTimeZone(call) || usesLocale(call);
+    }
+
+    /** A function that creates a zoned value from arguments without a zone is taken to use the session's, unless it is known not to. This omits the functions of the current time. */
     public static boolean usesTimeZone(Call call) {
         if (SqlJsonFunctions.isPathFunction(call.name())) {
             // A path converts its items at run time, when it compares or returns them.

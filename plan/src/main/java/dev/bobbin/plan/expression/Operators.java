@@ -30,6 +30,9 @@ public final class Operators {
     /** Returns its argument. The calls around it run on rows, never on dictionary entries, which may be those of dropped rows. */
     public static final String ROW_VALUE = "$row_value";
 
+    /** Takes a time zone, a locale, the name of a call and its arguments. That call uses the zone and the locale instead of the session's. */
+    public static final String IN_SESSION = "$in_session";
+
     /** Returns its argument, which the plan computes for more rows than the query does. Only logical plans have it. */
     public static final String SPECULATIVE = "$speculative";
 

@@ -153,8 +153,14 @@ public sealed interface AnalyzedNode {
     /** One use of a node that may have several uses, such as a WITH query, with symbols of its own. */
     record Reference(AnalyzedNode target, List<ColumnReference> outputs) implements AnalyzedNode {}
 
-    /** The query of a view that reads what the user cannot. No error may reveal a row that it drops. */
-    record SecureView(AnalyzedNode input) implements AnalyzedNode {
+    /**
+     * The query of a view that reads what the user cannot. No error may reveal a row that it drops.
+     *
+     * @param timeZone if not null, all of {@code input} is evaluated in this zone and in {@link #LOCALE}, instead of the session's
+     */
+    record SecureView(AnalyzedNode input, @Nullable String timeZone) implements AnalyzedNode {
+        public static final String LOCALE = "en-US";
+
         @Override
         public List<ColumnReference> outputs() {
             return input.outputs();

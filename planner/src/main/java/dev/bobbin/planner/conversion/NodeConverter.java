@@ -10,7 +10,9 @@ import dev.bobbin.functions.signature.FunctionProperty;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
+import dev.bobbin.planner.analyzed.ExpressionRewriter;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.decorrelation.Decorrelator;
 import dev.bobbin.planner.expression.ExpressionSimplifier;
@@ -38,6 +40,7 @@ import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the analyzer's result to a logical plan without sub-queries, grouping sets, INTERSECT and EXCEPT. */
 public final class NodeConverter {
@@ -51,6 +54,9 @@ public final class NodeConverter {
     private IdentityHashMap<AnalyzedNode.EvaluatedOnce, LogicalRelation> firstUses = new IdentityHashMap<>();
 
     private boolean hasSecureView;
+
+    /** The zone of the enclosing {@link AnalyzedNode.SecureView}, if it has its own. */
+    private @Nullable String ruleTimeZone;
 
     public NodeConverter(ColumnAllocator allocator, ExpressionSimplifier simplifier, Subqueries subqueries) {
         this.allocator = allocator;
@@ -67,8 +73,30 @@ public final class NodeConverter {
         return allocator;
     }
 
-    ExpressionSimplifier getSimplifier() {
-        return simplifier;
+    /** Simplifies an expression without sub-queries, in the time zone and the locale that apply to the node that is being converted. */
+    Expression simplify(Expression expression) {
+        return simplifier.simplify(ruleTimeZone == null ? expression : overrideSession(expression, ruleTimeZone));
+    }
+
+    private static Expression overrideSession(Expression expression, String timeZone) {
+        return ExpressionRewriter.rewrite(
+                expression,
+                part -> part instanceof Expression.Call call
+                                && SessionDependence.usesTimeZoneOrLocale(call)
+                                && !FunctionRegistry.hasProperty(call.name(), FunctionProperty.NONDETERMINISTIC)
+                                && !call.name().equals(Operators.IN_SESSION)
+                                && !call.name().equals(Operators.FAIL)
+                        ? new SessionOverride(
+                                        timeZone,
+                                        AnalyzedNode.SecureView.LOCALE,
+                                        new Expression.Call(
+                                                call.name(),
+                                                call.arguments().stream()
+                                                        .map(argument -> overrideSession(argument, timeZone))
+                                                        .toList(),
+                                                call.type()))
+                                .toCall()
+                        : null);
     }
 
     /** Returns whether a view that hides rows from the user is among the nodes converted so far. */
@@ -125,7 +153,10 @@ public final class NodeConverter {
             case AnalyzedNode.SetOperation operation -> convertSetOperation(operation, outer);
             case AnalyzedNode.Reference reference -> convert(reference.target(), outer, ordered);
             case AnalyzedNode.SecureView view -> {
+                String enclosingZone = ruleTimeZone;
+                ruleTimeZone = view.timeZone() == null ? enclosingZone : view.timeZone();
                 LogicalRelation rows = convert(view.input(), outer, ordered);
+                ruleTimeZone = enclosingZone;
                 hasSecureView = true;
                 yield rows.withNode(BarrierNode.protectHiddenRows(rows.node()));
             }
@@ -176,7 +207,7 @@ public final class NodeConverter {
 
     private LogicalRelation convertValues(AnalyzedNode.Values values, SymbolScope outer) {
         List<List<Expression>> rows = values.rows().stream()
-                .map(row -> row.stream().map(simplifier::simplify).toList())
+                .map(row -> row.stream().map(this::simplify).toList())
                 .toList();
         if (rows.stream().flatMap(List::stream).allMatch(CallProperties::isDeterministic)) {
             List<ColumnReference> outputs = allocator.allocateLike(values.outputs());

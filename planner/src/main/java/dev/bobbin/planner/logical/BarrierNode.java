@@ -3,6 +3,7 @@ package dev.bobbin.planner.logical;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
@@ -35,6 +36,30 @@ public record BarrierNode(LogicalNode input) implements SingleInputNode {
             case ComputeNode _, UnionNode _ -> node.getInputs().stream().anyMatch(BarrierNode::hasUnprotectedRows);
             default -> true;
         };
+    }
+
+    /**
+     * Returns the scans whose error for an unreadable value would show that a hidden row passes the user's conditions, so that they must not
+     * evaluate those. A scan that drops the hidden rows by its own filter does so first.
+     */
+    public List<ScanNode> listScansThatRevealRows() {
+        List<ScanNode> scans = new ArrayList<>();
+        addRevealingScans(input, false, scans);
+        return scans;
+    }
+
+    private static void addRevealingScans(LogicalNode node, boolean hidesRowsAbove, List<ScanNode> scans) {
+        if (node instanceof ScanNode scan
+                && hidesRowsAbove
+                && scan.outputs().stream().map(scan::getColumn).anyMatch(scan.table()::canRefuseValues)) {
+            scans.add(scan);
+        }
+        boolean keepsRows = switch (node) {
+            case FilterNode filter -> filter.input() instanceof ScanNode;
+            case ComputeNode _, UnionNode _, BarrierNode _ -> true;
+            default -> false;
+        };
+        node.getInputs().forEach(child -> addRevealingScans(child, hidesRowsAbove || !keepsRows, scans));
     }
 
     /** Returns whether {@code conjunct} may be evaluated inside the input. */

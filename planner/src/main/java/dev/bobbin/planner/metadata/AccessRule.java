@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.bobbin.core.session.UserIdentity;
 import dev.bobbin.planner.metadata.AccessRules.Access;
@@ -120,6 +121,15 @@ record AccessRule(
                 || isExcluded(catalog, catalogName)
                 || isExcluded(schema, schemaName)
                 || isExcluded(table, tableName);
+    }
+
+    /** Returns whether the rule restricts or denies tables by their names, and not by a pattern alone, and one of those is {@code tableName}. */
+    boolean restrictsTableNamed(String tableName) {
+        return table != null
+                && (restriction != null || access == Access.NONE)
+                && Splitter.on(CharMatcher.anyOf("(|)"))
+                        .splitToStream(table.exact().pattern())
+                        .anyMatch(tableName::equalsIgnoreCase);
     }
 
     boolean hasAllUsersOf(AccessRule other) {

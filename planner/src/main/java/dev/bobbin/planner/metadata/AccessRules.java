@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,20 @@ public final class AccessRules {
             }
         }
         return OptionalInt.empty();
+    }
+
+    /** Returns the rule that would restrict or deny a table for the user if it still had {@code originalName}, unless its present rule does the same. */
+    Optional<AccessRule> findRuleOfOriginalName(UserIdentity identity, TableName originalName, TableName name) {
+        Predicate<AccessRule> appliesNow = rule -> rule.mayApply(identity, name.catalog(), name.schema(), name.table());
+        Optional<AccessRule> present = rules.stream().filter(appliesNow).findFirst();
+        return rules.stream()
+                .takeWhile(appliesNow.negate())
+                .filter(rule ->
+                        rule.mayApply(identity, originalName.catalog(), originalName.schema(), originalName.table()))
+                .findFirst()
+                .filter(rule -> rule.restrictsTableNamed(originalName.table())
+                        && present.filter(other -> hasSameRestriction(other, rule))
+                                .isEmpty());
     }
 
     /** Returns the number, from 1, of a rule that masks or denies {@code column} of a table, and not {@code newColumn}. */

@@ -247,7 +247,7 @@ public final class Metadata {
         return isBuiltIn(name) ? Optional.empty() : rules.findRestriction(identity, name);
     }
 
-    static boolean isBuiltIn(TableName name) {
+    public static boolean isBuiltIn(TableName name) {
         return name.catalog().equals(SYSTEM_CATALOG)
                 || !getBuiltInTables(name.catalog(), name.schema()).isEmpty();
     }
@@ -372,10 +372,18 @@ public final class Metadata {
         }
         List<MetadataTable> builtIn = getBuiltInTables(catalog, schema);
         if (builtIn.isEmpty()) {
-            return findCatalog(catalog)
+            Optional<Table> table = findCatalog(catalog)
                     .flatMap(source -> version == null
                             ? source.findTable(session, schema, name)
                             : source.findTable(session, schema, name, version));
+            TableName base = getBaseName(tableName);
+            (base.equals(tableName) || canChangeEverything()
+                            ? table
+                            : table.flatMap(_ -> catalogs.getCatalog(catalog).findTable(session, schema, base.table())))
+                    .flatMap(Table::findOriginalName)
+                    .ifPresent(original ->
+                            checkOriginalName(base, new TableName(catalog, original.schema(), original.table())));
+            return table;
         }
         if (version != null) {
             throw new BobbinException(
@@ -394,6 +402,19 @@ public final class Metadata {
                         filter -> table.rows()
                                 .apply(new MetadataListing(withReader(null), catalog, filter))
                                 .toList()));
+    }
+
+    /** Another engine can rename a table without {@link #checkCanRename}. The rights of a view's owner lift a denial, but no restriction. */
+    private void checkOriginalName(TableName name, TableName originalName) {
+        if (rules.findRuleOfOriginalName(reader, originalName, name)
+                .filter(rule -> rule.restriction() != null
+                        || grantor == null
+                        || !hasAccess(grantor, Access.WRITE, name.catalog(), name.schema(), name.table()))
+                .isPresent()) {
+            throw createAccessError(
+                    "read table %s, because an access rule restricts the name under which it was created. Add the present name to that rule, or to an earlier one"
+                            .formatted(name));
+        }
     }
 
     private Optional<TableDefinition> findTableDefinition(TableName name) {

@@ -1,11 +1,13 @@
 package dev.bobbin.planner.physical;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
+import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.node.Aggregate;
 import dev.bobbin.plan.node.AggregateCall;
 import dev.bobbin.plan.node.Expand;
@@ -28,6 +30,7 @@ import dev.bobbin.planner.logical.AggregateNames;
 import dev.bobbin.planner.logical.AggregateNode;
 import dev.bobbin.planner.logical.Aggregation;
 import dev.bobbin.planner.logical.BarrierNode;
+import dev.bobbin.planner.logical.Calls;
 import dev.bobbin.planner.logical.ColumnAllocator;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeNode;
@@ -54,6 +57,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +67,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PhysicalTranslator {
     private final Estimator estimator;
+
+    /** See {@link BarrierNode#listScansThatRevealRows}. */
+    private final Set<ScanNode> unfilteredScans = Sets.newIdentityHashSet();
+
     private final PartitionHints partitionHints;
     private final JoinTranslator joinTranslator;
     private final ColumnAllocator allocator;
@@ -123,6 +131,7 @@ public final class PhysicalTranslator {
             }
             case BarrierNode barrier -> {
                 barrierDepth++;
+                unfilteredScans.addAll(barrier.listScansThatRevealRows());
                 Translated input = translateInput(barrier, required);
                 barrierDepth--;
                 yield input;
@@ -167,7 +176,7 @@ public final class PhysicalTranslator {
         tables.put(scan.table().getHandle(), scan.table());
         List<ColumnReference> read = Columns.retain(scan.outputs(), Columns.union(required, Columns.getIds(conjuncts)));
         List<ColumnReference> outputs = Columns.retain(read, required);
-        return new Translated(
+        Translated rows = new Translated(
                 new TableScan(
                         0,
                         scan.table().getHandle(),
@@ -176,6 +185,16 @@ public final class PhysicalTranslator {
                         outputs.stream().map(read::indexOf).toList(),
                         rowCount),
                 outputs);
+        // A runtime filter does not pass a call.
+        return unfilteredScans.contains(scan)
+                ? rows.project(
+                        outputs,
+                        outputs.stream()
+                                .map(output -> scan.table().isPathColumn(scan.getColumn(output))
+                                        ? output
+                                        : new Expression.Call(Operators.ROW_VALUE, List.of(output), output.type()))
+                                .toList())
+                : rows;
     }
 
     private Translated translateFilter(FilterNode filter, BitSet required) {
@@ -189,7 +208,14 @@ public final class PhysicalTranslator {
             List<Expression> pushed = conjuncts.stream()
                     .takeWhile(CallProperties::isDeterministic)
                     .toList();
-            conjuncts = conjuncts.subList(pushed.size(), conjuncts.size());
+            if (unfilteredScans.contains(scan)) {
+                pushed = pushed.stream()
+                        .filter(conjunct -> readsOnlyPathColumns(conjunct, scan))
+                        .map(Calls::acceptFailingRows)
+                        .toList();
+            } else {
+                conjuncts = conjuncts.subList(pushed.size(), conjuncts.size());
+            }
             input = translateScan(
                     scan,
                     pushed,
@@ -205,6 +231,12 @@ public final class PhysicalTranslator {
                 : new Translated(
                         new Filter(input.node(), input.translate(Expressions.combineConjuncts(conjuncts))),
                         input.layout());
+    }
+
+    private static boolean readsOnlyPathColumns(Expression conjunct, ScanNode scan) {
+        return Columns.retain(scan.outputs(), Expressions.getReferencedColumns(conjunct)).stream()
+                .map(scan::getColumn)
+                .allMatch(scan.table()::isPathColumn);
     }
 
     private Translated translateAggregate(AggregateNode aggregate) {

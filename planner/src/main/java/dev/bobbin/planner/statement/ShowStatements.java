@@ -7,16 +7,19 @@ import static dev.bobbin.planner.metadata.MetadataRows.createRow;
 import com.google.common.base.Strings;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
+import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
+import dev.bobbin.planner.analyzer.relation.ViewAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.metadata.SchemaName;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.statement.PlannedStatement.Rows;
+import dev.bobbin.spi.TableDefinition;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QualifiedName;
 import io.trino.sql.tree.ShowBranches;
@@ -29,6 +32,7 @@ import io.trino.sql.tree.ShowTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -72,11 +76,19 @@ final class ShowStatements {
 
     static Rows showColumns(ShowColumns node, AnalysisContext context) {
         TableName name = TableName.resolve(node.getTable(), context.getSession(), node);
+        TableDefinition definition = context.getResolver().getDefinition(name, node);
+        Map<String, Type> resultTypes = context.getResolver()
+                .findView(name, node)
+                .map(view -> ViewAnalyzer.findResultTypes(name, view, node, context))
+                .orElse(Map.of());
         return createRows(
                 "Column, Type, Extra, Comment",
-                context.getResolver().getDefinition(name, node).columns().stream()
-                        .map(column ->
-                                createRow(column.name(), column.type(), "", Strings.nullToEmpty(column.comment()))),
+                definition.columns().stream()
+                        .map(column -> createRow(
+                                column.name(),
+                                resultTypes.getOrDefault(column.name(), column.type()),
+                                "",
+                                Strings.nullToEmpty(column.comment()))),
                 createFilter(node.getLikePattern(), node.getEscape(), node, context));
     }
 

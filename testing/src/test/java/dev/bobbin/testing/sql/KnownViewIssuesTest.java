@@ -13,7 +13,6 @@ import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
-import dev.bobbin.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KnownViewIssuesTest {
     @Test
-    @ExpectedFailure("upgrade-breaks-views-of-system-tables")
     void aViewKeepsTheColumnsThatASystemTableHadInAnEarlierRelease(@TempDir Path directory) {
         List<Column> earlierColumns = Stream.of(
                         "catalog_name",

@@ -68,6 +68,16 @@ public final class HiveTable implements TableContents, ColumnarTable {
     }
 
     @Override
+    public boolean canRefuseValues(Column column) {
+        return !isPathColumn(column);
+    }
+
+    @Override
+    public boolean isPathColumn(Column column) {
+        return schema.partitionColumns().contains(column) || getHiddenColumns().contains(column);
+    }
+
+    @Override
     public List<Column> getColumns() {
         return schema.listColumns();
     }

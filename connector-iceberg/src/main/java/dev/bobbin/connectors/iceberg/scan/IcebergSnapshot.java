@@ -54,6 +54,8 @@ import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -68,6 +70,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One snapshot of a table. Statistics come from its manifests and from a sample, and ignore deletes. */
 public final class IcebergSnapshot implements TableContents {
+    /** Engines name a new table's directory after its schema and itself, and a rename keeps that directory. */
+    private static final Pattern DEFAULT_LOCATION =
+            Pattern.compile("/([^/]+?)(?:\\.db)?/([^/]+?)(?:-[0-9a-f]{32})?/?$");
     /**
      * @param files all data files, which an unfiltered scan uses instead of reading the manifests again
      * @param storedBytes by the ID of a leaf field, for the files whose manifests have column sizes
@@ -250,6 +255,14 @@ public final class IcebergSnapshot implements TableContents {
     @Override
     public boolean isSnapshot() {
         return true;
+    }
+
+    @Override
+    public Optional<OriginalName> findOriginalName() {
+        Matcher directories = DEFAULT_LOCATION.matcher(metadata.location());
+        return directories.find()
+                ? Optional.of(new OriginalName(directories.group(1), directories.group(2)))
+                : Optional.empty();
     }
 
     @Override

@@ -58,7 +58,11 @@ public final class MaterializedViewAnalyzer {
         ViewAnalyzer.checkNotRecursive(name, node, context);
         MaterializedView view = IncompleteRefreshes.completeRefresh(name, stored, node, context);
         MaterializedView.Refresh refresh = view.refresh();
-        if (refresh != null && !views.canReadRows(refresh)) {
+        // In a rule, the user's zone and locale must not choose between the stored rows and the query.
+        if (refresh != null
+                && (!views.canReadRows(refresh)
+                        || (context.getNames().insideRule()
+                                && (refresh.timeZone() != null || refresh.locale() != null)))) {
             return expandQuery(name, stored, node, context);
         }
         if (refresh != null && views.isRecentEnough(view, context)) {

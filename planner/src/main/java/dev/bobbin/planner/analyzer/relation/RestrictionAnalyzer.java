@@ -39,8 +39,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Applies the row filter and the column rules of a table or view. The filter and the masks see the stored values of all columns. */
-record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext context) {
+final class RestrictionAnalyzer {
     private static final Logger LOG = LoggerFactory.getLogger(RestrictionAnalyzer.class);
+
+    private final TableName name;
+    private final Relation source;
+    private final AnalysisContext context;
+    private boolean needsRuleSession;
+
+    private RestrictionAnalyzer(TableName name, Relation source, AnalysisContext context) {
+        this.name = name;
+        this.source = source;
+        this.context = context;
+    }
+
+    /** Returns {@code rows} as a view that protects what they hide. */
+    static AnalyzedNode createSecureView(AnalyzedNode rows, boolean needsRuleSession, AnalysisContext context) {
+        return new AnalyzedNode.SecureView(
+                rows,
+                needsRuleSession
+                        ? context.getResolver()
+                                .metadata()
+                                .getRuleSession()
+                                .timeZone()
+                                .getId()
+                        : null);
+    }
 
     /** Returns the part of {@code source} that the user may read. */
     static Relation restrictRelation(TableName name, Relation source, AnalysisContext context) {
@@ -59,6 +83,9 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
         Metadata metadata = context.getResolver().metadata();
         DefinitionInputs inputs = context.getNames().inputs();
         inputs.addRelation(metadata.isDeniedToUser(name));
+        if (Metadata.isBuiltIn(name)) {
+            inputs.addBuiltInTable();
+        }
         Set<String> properties = ConnectorProperties.listReadValues(context.getSession(), name.catalog())
                 .keySet();
         if (isTable && !properties.isEmpty()) {
@@ -122,7 +149,8 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
         List<ColumnReference> symbols = Stream.concat(allowedFields.stream(), deniedFields.stream())
                 .map(Field::symbol)
                 .toList();
-        AnalyzedNode result = new AnalyzedNode.SecureView(new AnalyzedNode.Project(rows, symbols, values));
+        AnalyzedNode result =
+                createSecureView(new AnalyzedNode.Project(rows, symbols, values), needsRuleSession, context);
         List<ColumnReference> maskedColumns = allowedFields.stream()
                 .filter(field ->
                         restriction.findMask(requireNonNull(field.name())).isPresent())
@@ -163,7 +191,9 @@ record RestrictionAnalyzer(TableName name, Relation source, AnalysisContext cont
         }
         NameContext names = context.getNames().enterRule(name, rule.user());
         Expression expression = analyzeText(rule.parseExpression(), names, type, errorCode, subject);
-        Optional<String> deviation = DeviationFinder.findInRule(expression, source.node(), names.inputs(), context);
+        needsRuleSession |= DeviationFinder.checkRule(
+                expression, errorCode == SemanticErrorCode.INVALID_ROW_FILTER, source.node(), names.inputs(), context);
+        Optional<String> deviation = names.inputs().findDeviation();
         if (deviation.isPresent()) {
             throw createDeviationError("%s of table %s".formatted(subject, name), deviation.get());
         }

@@ -3,6 +3,7 @@ package dev.bobbin.planner.analyzer.relation;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.functions.expression.SessionDependence;
@@ -43,6 +44,7 @@ final class SessionUseFinder {
     private final Subqueries subqueries;
     private final ListMultimap<ColumnReference, Expression> definitions = ArrayListMultimap.create();
     private final Map<ColumnReference, Boolean> instantSymbols = new HashMap<>();
+    private final Set<Call> overriddenCalls = Sets.newIdentityHashSet();
     private boolean usesTimeZone;
     private boolean usesLocale;
 
@@ -70,6 +72,8 @@ final class SessionUseFinder {
                     definitions.putAll(call.output(), window.partitionKeys());
                     definitions.putAll(call.output(), Lists.transform(window.orderBy(), AnalyzedNode.Ordering::symbol));
                 });
+            case AnalyzedNode.SecureView view
+            when view.timeZone() != null -> new ExpressionWalker(subqueries, overriddenCalls::add).visitNode(view);
             case AnalyzedNode.Unnest unnest ->
                 unnest.results().forEach(result -> definitions.putAll(result, unnest.collections()));
             default -> {}
@@ -103,6 +107,9 @@ final class SessionUseFinder {
     }
 
     private void visitCall(Call call) {
+        if (overriddenCalls.contains(call)) {
+            return;
+        }
         usesLocale |= SessionDependence.usesLocale(call);
         if (!isSessionInstant(call)
                 && !INSTANT_FUNCTIONS.contains(call.name())

@@ -25,14 +25,19 @@ import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
+import dev.bobbin.planner.logical.Columns;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.syntax.StatementParser;
 import dev.bobbin.spi.View;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Replaces a view by its query, which is analyzed anew against the present tables. */
 public final class ViewAnalyzer {
@@ -45,6 +50,29 @@ public final class ViewAnalyzer {
                 names.enterView(name, names.session(), null), () -> QueryAnalyzer.analyzeQuery(query, context));
     }
 
+    /** Returns the {@link #findResultType type} of each column by name, or none if they are the stored ones or the user cannot run the view. */
+    public static Map<String, Type> findResultTypes(TableName name, View view, Node node, AnalysisContext context) {
+        Map<String, Type> types = new HashMap<>();
+        if (view.columns().stream()
+                .map(Column::type)
+                .anyMatch(type -> ExpressionProperties.isNested(type)
+                        || type instanceof TimeType
+                        || type instanceof TimestampType)) {
+            try {
+                AnalyzedNode rows = expandView(name, view, node, context.createSeparateContext());
+                Streams.forEachPair(
+                        view.columns().stream(),
+                        rows.outputs().stream(),
+                        (column, output) -> types.put(column.name(), output.type()));
+            } catch (BobbinException e) {
+                if (e.getFailure().type() != ErrorType.USER_ERROR) {
+                    throw e;
+                }
+            }
+        }
+        return types;
+    }
+
     /** Returns a node with the view's columns. */
     static AnalyzedNode expandView(TableName name, View view, Node node, AnalysisContext context) {
         NameContext outer = context.getNames();
@@ -54,13 +82,21 @@ public final class ViewAnalyzer {
         int privilegedReadCount = context.getPrivilegedReadCount();
         Relation relation = context.analyzeWithNames(inner, () -> analyzeText(name, view, node, context));
         boolean readsHiddenTables = context.getPrivilegedReadCount() > privilegedReadCount;
-        Optional<String> deviation = inner.inputs().readsDeniedRelation()
-                ? DeviationFinder.findInView(relation.node(), inner.inputs(), context)
-                : Optional.empty();
+        boolean needsRuleSession = inner.inputs().readsDeniedRelation()
+                && DeviationFinder.checkView(relation.node(), inner.inputs(), context);
+        Optional<String> deviation =
+                inner.inputs().findDeviation().filter(_ -> inner.inputs().readsDeniedRelation());
+
         if (deviation.isPresent()) {
             throw RestrictionAnalyzer.createDeviationError("The query of view " + name, deviation.get());
         }
-        List<Column> actual = relation.getColumns();
+        // A release can add columns to a built-in table, which a * of an earlier view does not cover.
+        List<Integer> indexes = IntStream.range(0, relation.fields().size())
+                .filter(index -> !inner.inputs().readsBuiltInTable()
+                        || hasColumn(view, relation.getColumns().get(index)))
+                .boxed()
+                .toList();
+        List<Column> actual = Columns.selectByIndex(relation.getColumns(), indexes);
         List<Type> types = Streams.zip(
                         actual.stream(),
                         view.columns().stream(),
@@ -89,10 +125,17 @@ public final class ViewAnalyzer {
         }
         AnalyzedNode rows = PlanBuilder.project(
                 relation.node(),
-                Streams.zip(relation.getSymbols().stream(), types.stream(), StoredValues::convertValue)
+                Streams.zip(
+                                indexes.stream().map(relation.getSymbols()::get),
+                                types.stream(),
+                                StoredValues::convertValue)
                         .toList(),
                 context);
-        return readsHiddenTables ? new AnalyzedNode.SecureView(rows) : rows;
+        return readsHiddenTables ? RestrictionAnalyzer.createSecureView(rows, needsRuleSession, context) : rows;
+    }
+
+    private static boolean hasColumn(View view, Column column) {
+        return view.columns().stream().anyMatch(stored -> stored.name().equalsIgnoreCase(column.name()));
     }
 
     static void checkNotRecursive(TableName name, Node node, AnalysisContext context) {

@@ -26,6 +26,7 @@ public final class DefinitionInputs {
     private final Set<String> deniedColumns = new HashSet<>();
     private @Nullable String deviation;
     private boolean readsRelation;
+    private boolean readsBuiltInTable;
     private boolean readsDeniedRelation;
 
     DefinitionInputs() {
@@ -67,6 +68,14 @@ public final class DefinitionInputs {
     public void addRelation(boolean isDenied) {
         readsRelation = true;
         readsDeniedRelation |= isDenied;
+    }
+
+    public void addBuiltInTable() {
+        readsBuiltInTable = true;
+    }
+
+    public boolean readsBuiltInTable() {
+        return readsBuiltInTable;
     }
 
     public boolean readsDeniedRelation() {

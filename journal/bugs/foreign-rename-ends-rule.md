@@ -1,0 +1,11 @@
+# A rename by another engine ended a table's rule
+
+- **Found by:** A review of the limits in the manual.
+- **Symptom:** After Spark or Trino renamed a denied or filtered table, a wider rule applied to it.
+- **Cause:** Rules match names, and only [Bobbin's own renames](rename-ended-access-rule.md) were checked.
+- **Fix:** The default location of an Iceberg table has the name under which it was created. A read is denied if a restricting rule lists that name,
+  and precedes the rule of the present name.
+- **Failed attempts:** None was run. A pattern such as `tmp_.*` does not count, since tables are published by such renames.
+- **Cost:** A table that was renamed on purpose needs an earlier rule once its first name is restricted. Other catalogs, views, custom locations and
+  intermediate names keep no such evidence.
+- **Test:** `RuleMeaningTest.ruleFollowsATableThatAnotherEngineRenames`.

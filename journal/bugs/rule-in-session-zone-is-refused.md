@@ -1,0 +1,12 @@
+# A row filter with the current date was refused outside one time zone
+
+- **Found by:** An independent tester of the access rules.
+- **Symptom:** `signed > date_add('day', -30, now())` failed with `PERMISSION_DENIED` for every client whose zone was not `security.rule-time-zone`.
+- **Cause:** The [first fix](session-zone-and-locale-changed-rule.md) refused whatever the session's zone or locale could change.
+- **Fix:** The restricted table or the view is evaluated in the configured zone and in `en-US`. Each call that reads the session is wrapped in
+  `$in_session`, which the optimizer does not look into. The refusal remains for `FOR TIMESTAMP AS OF`, which the analyzer evaluates, and during a
+  refresh, which records the session's zone.
+- **Failed attempts:** None was run. One wrapper around the whole rule would not survive constant folding.
+- **Cost:** In another zone, a wrapped cast of a column prunes no files. Not timed.
+- **Test:** `RuleMeaningTest.conditionIsEvaluatedInTheConfiguredZone`, `conditionIsEvaluatedInTheDefaultLocale` and
+  `usersOwnExpressionsKeepTheSessionsZone`.

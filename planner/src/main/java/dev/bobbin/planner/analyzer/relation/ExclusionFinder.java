@@ -1,0 +1,378 @@
+package dev.bobbin.planner.analyzer.relation;
+
+import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.FunctionRegistry;
+import dev.bobbin.functions.signature.FunctionKind;
+import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.expression.Expression.Call;
+import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.planner.analyzed.AnalyzedNode;
+import dev.bobbin.planner.analyzed.AnalyzedNode.JoinKind;
+import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
+import dev.bobbin.planner.analyzed.Subqueries;
+import dev.bobbin.planner.analyzed.Subquery;
+import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds the conditions of a rule or a view that can show more because another table is filtered or masked for the user, as when they read a
+ * list of exclusions. It follows each value from such a table to the conditions, through any number of query levels.
+ */
+final class ExclusionFinder {
+    private static final String DEVIATION = "excludes rows by a table that has a row filter or a mask for the user";
+
+    /** How a value differs from the one that a user without rules gets. Each but the first can also become null. */
+    private enum Effect {
+        NONE,
+        /** It is null, or the value of one of the rows that the user may read. */
+        LOST,
+        /** It is the result of a mask. */
+        MASKED,
+        /** It is a condition that can stop being true, but not become true. */
+        NARROWED,
+        MAXIMUM,
+        MINIMUM,
+        /** It is a count or a sum, which is lower. */
+        TOTAL,
+        /** It is an array with fewer elements. */
+        SUBSET,
+        UNKNOWN;
+
+        /** Returns whether the value is one that the user may read, which an equality can then only find or miss. */
+        boolean isMember() {
+            return this == NONE || this == LOST || this == MASKED || this == MAXIMUM || this == MINIMUM;
+        }
+
+        boolean isSafeCondition() {
+            return this == NONE || this == LOST || this == NARROWED || this == MAXIMUM;
+        }
+
+        Effect combine(Effect other) {
+            return this == other || other == NONE
+                    ? this
+                    : this == NONE || this == LOST ? other : other == LOST ? this : UNKNOWN;
+        }
+    }
+
+    private final DefinitionInputs inputs;
+    private final Subqueries subqueries;
+    private final Map<ColumnReference, Effect> effects = new HashMap<>();
+    private final IdentityHashMap<Expression, Effect> effectsByCall = new IdentityHashMap<>();
+
+    /** Has whether each visited node can lack rows. */
+    private final IdentityHashMap<AnalyzedNode, Boolean> visitedNodes = new IdentityHashMap<>();
+
+    private boolean hasExclusion;
+
+    private ExclusionFinder(DefinitionInputs inputs, Subqueries subqueries) {
+        this.inputs = inputs;
+        this.subqueries = subqueries;
+    }
+
+    static void checkRule(
+            Expression rule, boolean isFilter, AnalyzedNode source, DefinitionInputs inputs, Subqueries subqueries) {
+        ExclusionFinder finder = new ExclusionFinder(inputs, subqueries);
+        finder.visitNode(source);
+        // The user may read the source, whatever its own conditions are.
+        finder.hasExclusion = false;
+        if (isFilter) {
+            finder.checkCondition(rule);
+        } else {
+            var _ = finder.findEffect(rule);
+        }
+        finder.reportExclusion();
+    }
+
+    static void checkView(AnalyzedNode view, DefinitionInputs inputs, Subqueries subqueries) {
+        ExclusionFinder finder = new ExclusionFinder(inputs, subqueries);
+        finder.visitNode(view);
+        finder.reportExclusion();
+    }
+
+    private void reportExclusion() {
+        if (hasExclusion) {
+            inputs.addDeviation(DEVIATION);
+        }
+    }
+
+    /** Returns whether {@code node} can lack rows. */
+    private boolean visitNode(AnalyzedNode node) {
+        ThreadControl.yieldIfNeeded();
+        Boolean lacksRows = visitedNodes.get(node);
+        if (lacksRows == null) {
+            lacksRows = defineOutputs(node) || inputs.isFilteredRelation(node);
+            inputs.listMaskedColumns(node).forEach(column -> effects.put(column, Effect.MASKED));
+            visitedNodes.put(node, lacksRows);
+        }
+        return lacksRows;
+    }
+
+    private boolean defineOutputs(AnalyzedNode node) {
+        return switch (node) {
+            case AnalyzedNode.Scan _, AnalyzedNode.Values _ -> false;
+            case AnalyzedNode.Project project ->
+                defineSymbols(project.outputs(), project.input(), project.expressions());
+            case AnalyzedNode.Reference reference ->
+                defineSymbols(
+                        reference.outputs(),
+                        reference.target(),
+                        reference.target().outputs());
+            case AnalyzedNode.Filter filter -> visitNode(filter.input()) | checkCondition(filter.predicate());
+            case AnalyzedNode.Join join -> {
+                boolean leftLacksRows = visitNode(join.left());
+                boolean rightLacksRows = visitNode(join.right());
+                boolean lacksPairs = checkCondition(join.condition());
+                if ((join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL) && (rightLacksRows || lacksPairs)) {
+                    addEffect(join.right().outputs(), Effect.LOST);
+                }
+                if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) && (leftLacksRows || lacksPairs)) {
+                    addEffect(join.left().outputs(), Effect.LOST);
+                }
+                yield leftLacksRows || rightLacksRows || lacksPairs;
+            }
+            case AnalyzedNode.LateralJoin join -> {
+                boolean leftLacksRows = visitNode(join.left());
+                boolean rightLacksRows = visitNode(join.right());
+                addEffect(join.right().outputs(), join.outer() && rightLacksRows ? Effect.LOST : Effect.NONE);
+                yield leftLacksRows || rightLacksRows;
+            }
+            case AnalyzedNode.Aggregate aggregate -> {
+                boolean lacksRows = visitNode(aggregate.input());
+                for (AnalyzedNode.AggregateCall call : aggregate.calls()) {
+                    boolean isFiltered = call.filter() != null && checkCondition(call.filter());
+                    effects.put(
+                            call.output(), findAggregateEffect(call.name(), call.arguments(), lacksRows || isFiltered));
+                }
+                yield lacksRows && !aggregate.keys().isEmpty();
+            }
+            case AnalyzedNode.Window window -> {
+                boolean lacksRows = visitNode(window.input());
+                for (AnalyzedNode.WindowCall call : window.calls()) {
+                    // Like a limit, a rank or an offset chooses among the rows that the user may read.
+                    boolean isAggregate =
+                            FunctionRegistry.getKind(call.name()).equals(Optional.of(FunctionKind.AGGREGATE));
+                    effects.put(
+                            call.output(),
+                            isAggregate
+                                    ? findAggregateEffect(call.name(), call.arguments(), lacksRows)
+                                    : combineEffects(call.arguments()));
+                }
+                yield lacksRows;
+            }
+            case AnalyzedNode.Unnest unnest -> {
+                boolean lacksRows = visitNode(unnest.input());
+                Effect effect = combineEffects(unnest.collections());
+                addEffect(unnest.results(), effect == Effect.SUBSET ? Effect.LOST : effect);
+                yield lacksRows || effect != Effect.NONE;
+            }
+            case AnalyzedNode.SetOperation operation -> {
+                boolean lacksRows = false;
+                for (int index = 0; index < operation.inputs().size(); index++) {
+                    AnalyzedNode input = operation.inputs().get(index);
+                    boolean differs = defineSymbols(operation.outputs(), input, input.outputs())
+                            || (operation.operator() != SetOperator.UNION
+                                    && combineEffects(input.outputs()) != Effect.NONE);
+                    hasExclusion |= differs && index > 0 && operation.operator() == SetOperator.EXCEPT;
+                    lacksRows |= differs;
+                }
+                yield lacksRows;
+            }
+            case AnalyzedNode.Sort sort -> visitNode(sort.input());
+            case AnalyzedNode.SecureView view -> visitNode(view.input());
+            case AnalyzedNode.EvaluatedOnce once -> visitNode(once.input());
+        };
+    }
+
+    private boolean defineSymbols(
+            List<ColumnReference> symbols, AnalyzedNode input, List<? extends Expression> values) {
+        boolean lacksRows = visitNode(input);
+        for (int index = 0; index < symbols.size(); index++) {
+            addEffect(List.of(symbols.get(index)), findEffect(values.get(index)));
+        }
+        return lacksRows;
+    }
+
+    private void addEffect(List<ColumnReference> symbols, Effect effect) {
+        symbols.forEach(symbol -> effects.merge(symbol, effect, Effect::combine));
+    }
+
+    /** Returns whether {@code condition} can drop more rows for the user. */
+    private boolean checkCondition(Expression condition) {
+        Effect effect = findEffect(condition);
+        hasExclusion |= !effect.isSafeCondition() && effect != Effect.MASKED;
+        return effect != Effect.NONE;
+    }
+
+    private Effect findAggregateEffect(String name, List<ColumnReference> arguments, boolean lacksRows) {
+        Effect effect = combineEffects(arguments);
+        if (effect == Effect.NONE && !lacksRows) {
+            return effect;
+        }
+        Effect result = switch (name) {
+            case "count", "count_if", "sum", "approx_distinct" -> Effect.TOTAL;
+            case "max", "bool_or" -> Effect.MAXIMUM;
+            case "min" -> Effect.MINIMUM;
+            case "any_value", "arbitrary", "max_by", "min_by" -> Effect.LOST;
+            case "array_agg" -> Effect.SUBSET;
+            default -> Effect.UNKNOWN;
+        };
+        boolean keepsDirection = effect == Effect.MASKED
+                || (effect == Effect.NARROWED && (result == Effect.TOTAL || result == Effect.MAXIMUM));
+        return keepsDirection ? result : result.combine(effect);
+    }
+
+    private Effect combineEffects(List<? extends Expression> expressions) {
+        return expressions.stream().map(this::findEffect).reduce(Effect.NONE, Effect::combine);
+    }
+
+    private Effect findEffect(Expression expression) {
+        return switch (expression) {
+            case ColumnReference symbol -> effects.getOrDefault(symbol, Effect.NONE);
+            case Expression.Lambda lambda -> findEffect(lambda.body());
+            case Expression.Literal _, Expression.LambdaParameter _ -> Effect.NONE;
+            case Call call -> {
+                Effect effect = effectsByCall.get(call);
+                if (effect == null) {
+                    Subquery subquery = subqueries.find(call);
+                    effect = subquery == null
+                            ? findCallEffect(call)
+                            : findSubqueryEffect(subquery, combineEffects(call.arguments()));
+                    effectsByCall.put(call, effect);
+                }
+                yield effect;
+            }
+        };
+    }
+
+    private Effect findSubqueryEffect(Subquery subquery, Effect operand) {
+        boolean lacksRows = visitNode(subquery.root());
+        Effect value = subquery.kind() == Subquery.Kind.EXISTS
+                ? Effect.NONE
+                : combineEffects(subquery.root().outputs());
+        if (subquery.kind() == Subquery.Kind.SCALAR) {
+            return value.combine(lacksRows ? Effect.LOST : Effect.NONE);
+        }
+        if (!operand.isMember() || !value.isMember()) {
+            return Effect.UNKNOWN;
+        }
+        return lacksRows || operand != Effect.NONE || value != Effect.NONE ? Effect.NARROWED : Effect.NONE;
+    }
+
+    private Effect findCallEffect(Call call) {
+        List<Expression> arguments = call.arguments();
+        List<Effect> operands = arguments.stream().map(this::findEffect).toList();
+        Effect combined = operands.stream().reduce(Effect.NONE, Effect::combine);
+        if (combined == Effect.NONE || (combined == Effect.LOST && FunctionRegistry.isNullPropagating(call.name()))) {
+            return combined;
+        }
+        Effect first = operands.getFirst();
+        Effect last = operands.getLast();
+        boolean isNarrowed = switch (call.name()) {
+            case Operators.AND, Operators.OR ->
+                operands.stream().allMatch(operand -> operand.isSafeCondition() || operand == Effect.MASKED);
+            case Operators.NOT ->
+                arguments.getFirst() instanceof Call test
+                        && test.name().equals(Operators.IS_NULL)
+                        && findEffect(test.arguments().getFirst()).isMember();
+            case Operators.EQUAL ->
+                first.isMember()
+                                && last.isMember()
+                                && (arguments.getFirst().type() != SimpleType.BOOLEAN
+                                        || arguments.contains(Expression.TRUE))
+                        || (first == Effect.NARROWED && arguments.getLast().equals(Expression.TRUE));
+            case Operators.IN -> operands.stream().allMatch(Effect::isMember);
+            case Operators.NOT_EQUAL -> first == Effect.TOTAL && isZero(arguments.getLast());
+            case Operators.NOT_DISTINCT ->
+                first.isSafeCondition() && arguments.getLast().equals(Expression.TRUE);
+            case Operators.LESS_THAN, Operators.LESS_THAN_OR_EQUAL -> isNarrowedOrder(first, last);
+            case Operators.GREATER_THAN, Operators.GREATER_THAN_OR_EQUAL -> isNarrowedOrder(last, first);
+            case Operators.COALESCE ->
+                arguments.size() == 2
+                        && first.isSafeCondition()
+                        && arguments.getLast().equals(Expression.FALSE);
+            case Operators.CASE -> checkChoice(arguments, operands);
+            case "contains", "arrays_overlap" ->
+                operands.stream().allMatch(operand -> operand.isMember() || operand == Effect.SUBSET);
+            default -> false;
+        };
+        if (isNarrowed) {
+            return Effect.NARROWED;
+        }
+        if (call.name().equals(Operators.CAST)
+                || (call.name().equals(Operators.COALESCE)
+                        && combined == Effect.TOTAL
+                        && isZero(arguments.getLast()))) {
+            return combined;
+        }
+        boolean isNegation = call.name().equals(Operators.NOT)
+                || call.name().equals(Operators.NOT_EQUAL)
+                || (call.name().equals(Operators.EQUAL) && arguments.getFirst().type() == SimpleType.BOOLEAN);
+        return combined == Effect.MASKED && !isNegation && !call.name().equals(Operators.IS_NULL)
+                ? combined
+                : Effect.UNKNOWN;
+    }
+
+    private static boolean isNarrowedOrder(Effect lower, Effect upper) {
+        return lower.isMember()
+                && lower != Effect.MAXIMUM
+                && ((upper.isMember() && upper != Effect.MINIMUM) || upper == Effect.TOTAL);
+    }
+
+    /**
+     * Finds a CASE that can show more of an unrestricted value once its condition changes: a later branch instead of a constant, or a column
+     * instead of a function of it.
+     *
+     * @return whether it is a condition that can only stop being true
+     */
+    private boolean checkChoice(List<Expression> arguments, List<Effect> operands) {
+        List<Expression> laterResults = new ArrayList<>(List.of(arguments.getLast()));
+        boolean isNarrowed = arguments.getLast().type() == SimpleType.BOOLEAN
+                && operands.stream().allMatch(Effect::isSafeCondition);
+        for (int index = arguments.size() - 3; index >= 0; index -= 2) {
+            Effect condition = operands.get(index);
+            Expression result = arguments.get(index + 1);
+            if (!condition.isSafeCondition() && condition != Effect.MASKED) {
+                hasExclusion |= showsValue(result) || laterResults.stream().anyMatch(this::showsValue);
+            } else if (condition != Effect.NONE && !result.equals(Expression.TRUE)) {
+                boolean isConstant = subqueries.getReferencedSymbols(result).isEmpty();
+                hasExclusion |= !isColumn(result)
+                        && findEffect(result) == Effect.NONE
+                        && laterResults.stream()
+                                .anyMatch(later -> showsValue(later) && (isConstant || isColumn(later)));
+                isNarrowed &= laterResults.stream()
+                        .allMatch(later ->
+                                removeCasts(later) instanceof Expression.Literal && !later.equals(Expression.TRUE));
+            }
+            laterResults.add(result);
+        }
+        return isNarrowed;
+    }
+
+    private boolean showsValue(Expression result) {
+        return findEffect(result) == Effect.NONE
+                && !subqueries.getReferencedSymbols(result).isEmpty();
+    }
+
+    private static boolean isColumn(Expression expression) {
+        return removeCasts(expression) instanceof ColumnReference;
+    }
+
+    private static boolean isZero(Expression expression) {
+        return removeCasts(expression) instanceof Expression.Literal literal
+                && literal.value().equals(Value.of(0));
+    }
+
+    private static Expression removeCasts(Expression expression) {
+        return expression instanceof Call call && call.name().equals(Operators.CAST)
+                ? removeCasts(call.arguments().getFirst())
+                : expression;
+    }
+}
