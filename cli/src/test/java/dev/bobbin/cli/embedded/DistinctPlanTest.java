@@ -67,6 +67,18 @@ class DistinctPlanTest {
         assertThat(readRows(sql)).containsExactly(List.of(Value.of(0), Value.of(0), Value.NULL));
     }
 
+    /** The key can overflow, so each of the two copies reads the input once more. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLUP (a, b)", "()"})
+    void emptyInputWithAComputedKeyHasOneTotal(String grouping) {
+        String sql =
+                "SELECT count(DISTINCT x), count(*), sum(amount) FROM %s JOIN tpch.sf1.nation ON a = n_nationkey + 100 GROUP BY %s"
+                        .formatted(INPUT, grouping);
+
+        assertThat(readRows(sql)).containsExactly(List.of(Value.of(0), Value.of(0), Value.NULL));
+        assertThat(countScans(sql)).isEqualTo(4);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"WHERE random() < 0.99", "LIMIT 140000", "ORDER BY c_nationkey LIMIT 140000"})
     void inputThatMayDifferIsReadOnce(String clause) {

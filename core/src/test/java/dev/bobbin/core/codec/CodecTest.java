@@ -100,7 +100,13 @@ class CodecTest {
                     .getBytes(UTF_8);
             ByteBuffer stored = StoredPage.create(new ResultEncoder.Page(page, rowCount), null)
                     .encode();
-            assertThat(stored.remaining()).isLessThan(56 + page.length / 5);
+            // The header has the JSON's size, a row offset, a page count and three sizes.
+            int headerBytes = Long.BYTES + 5 * Integer.BYTES;
+            if (rowCount <= 1) {
+                assertThat(stored.remaining()).isEqualTo(headerBytes + page.length);
+            } else {
+                assertThat(stored.remaining()).isLessThan(32 + page.length / 5);
+            }
             byte[] storedBytes = new byte[stored.remaining()];
             stored.get(storedBytes);
             assertThat(StoredPage.decode(storedBytes).toJson()).isEqualTo(page);

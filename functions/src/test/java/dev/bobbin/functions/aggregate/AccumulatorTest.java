@@ -18,6 +18,7 @@ import dev.bobbin.functions.FunctionRegistry;
 import dev.bobbin.functions.kernel.Accumulator;
 import dev.bobbin.functions.kernel.AggregateFunction;
 import dev.bobbin.plan.expression.Expression.Literal;
+import io.airlift.stats.TDigest;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collections;
@@ -178,7 +179,18 @@ class AccumulatorTest {
         Accumulator batched = createAccumulator(function, 20);
         batched.add(groupIds, input);
 
-        assertThat(batched.getSizeBytes()).isEqualTo(expected.getSizeBytes()).isBetween(400_000L, 1_000_000L);
+        List<TDigest> digests = Stream.generate(TDigest::new).limit(20).toList();
+        for (int row = 0; row < ROW_COUNT; row++) {
+            if (input.getColumn(0).getValue(row) instanceof Value.DoubleValue(double value)) {
+                digests.get(groupIds[row]).add(value);
+            }
+        }
+        long digestBytes = digests.stream()
+                .mapToLong(TDigest::estimatedInMemorySizeInBytes)
+                .sum();
+        assertThat(batched.getSizeBytes())
+                .isEqualTo(expected.getSizeBytes())
+                .isBetween(digestBytes, digestBytes + 20 * 128);
         assertThat(batched.getStates(7, 1).getValue(0))
                 .isEqualTo(expected.getStates(7, 1).getValue(0));
     }
