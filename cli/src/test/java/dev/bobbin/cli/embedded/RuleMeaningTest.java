@@ -129,10 +129,9 @@ class RuleMeaningTest {
     @Test
     void usersOwnExpressionsKeepTheSessionsZone() {
         String sql =
-                "SELECT count(*) FROM hourly a JOIN (SELECT CAST(CAST(wall AS timestamp with time zone) AT TIME ZONE 'UTC' AS timestamp(6)) t FROM %s) b ON a.wall = b.t WHERE hour(from_unixtime(0)) = 9";
+                "SELECT count(*) FROM hourly a JOIN (SELECT CAST(CAST(wall AS timestamp with time zone) AT TIME ZONE 'UTC' AS timestamp(6)) t FROM hourly) b ON a.wall = b.t WHERE hour(from_unixtime(0)) = 9";
         String rule = "{\"table\": \"hourly\", \"access\": \"read\", \"filter\": \"wall < now()\"}";
-        assertThat(readRows(rule, sql.formatted("hourly"), FOREIGN_SESSION))
-                .isEqualTo(List.of(List.of(Value.of(1466 - 9))));
+        assertThat(readRows(rule, sql, FOREIGN_SESSION)).isEqualTo(List.of(List.of(Value.of(1466 - 9))));
     }
 
     @ParameterizedTest
@@ -368,8 +367,9 @@ class RuleMeaningTest {
             """)
     void maskMustNotShowMoreBecauseOfAFilteredTable(String mask, boolean isApplied) {
         String rule =
-                "{\"table\": \"invoices\", \"access\": \"read\", \"columns\": [{\"name\": \"region\", \"mask\": \"%s\"}]}";
-        Throwable error = catchThrowable(() -> planStatement(rule.formatted(mask), "TABLE invoices", ANN));
+                "{\"table\": \"invoices\", \"access\": \"read\", \"columns\": [{\"name\": \"region\", \"mask\": \"%s\"}]}"
+                        .formatted(mask);
+        Throwable error = catchThrowable(() -> planStatement(rule, "TABLE invoices", ANN));
         if (isApplied) {
             assertThat(error).isNull();
         } else {

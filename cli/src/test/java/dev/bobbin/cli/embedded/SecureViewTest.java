@@ -2,6 +2,7 @@ package dev.bobbin.cli.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each view hides the employee with ID 3 from a user who cannot read the table. Only that row makes the probes fail. */
 class SecureViewTest {
@@ -112,6 +114,41 @@ class SecureViewTest {
                     .as(sql)
                     .doesNotThrowAnyException();
         }
+    }
+
+    /** Each view fails for the row of the board, which it does not show. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, salary FROM private.staff WHERE CAST(code AS integer) = 1",
+                "SELECT id, salary FROM private.staff WHERE salary * 10000000000000 >= 0 AND id > -salary",
+                "SELECT id, salary FROM private.staff JOIN open.numbers ON CAST(code AS integer) = k",
+                "SELECT id, salary FROM (SELECT id, salary, dept, sum(10 / (id - 3)) rate FROM private.staff GROUP BY 1, 2, 3) WHERE rate IN (SELECT k FROM open.numbers)",
+                "SELECT id, salary FROM private.staff s WHERE 0 < (SELECT k FROM open.numbers WHERE k < s.salary - 3 OR k = 1)"
+            })
+    void errorOfAViewDoesNotShowWhetherAHiddenRowMatches(String query) {
+        runner.execute("CREATE OR REPLACE VIEW failing AS " + query, createSession("owner"));
+        for (String probe : List.of(
+                "WHERE id = 3 AND salary >= %d",
+                "WHERE salary IN (SELECT k + %d FROM numbers)", "JOIN numbers ON salary = k + %d")) {
+            List<Boolean> failures = Stream.of(7654320, 7654322)
+                    .map(("SELECT count(*) FROM failing " + probe)::formatted)
+                    .map(sql -> catchThrowable(() -> runner.execute(plan("analyst", sql), createSession("analyst")))
+                            != null)
+                    .toList();
+            assertThat(failures).as(probe).containsExactly(true, true);
+        }
+    }
+
+    @Test
+    void conditionsReachTheScanBelowAScalarSubqueryAndAFailingColumn() {
+        runner.execute(
+                "CREATE VIEW own_dept AS SELECT id, CAST(code AS integer) code FROM private.staff WHERE dept = (SELECT dept FROM private.visible)",
+                createSession("owner"));
+        assertThat(PlanPrinter.print(plan("analyst", "SELECT code FROM own_dept WHERE id > 7")
+                        .plan()
+                        .root()))
+                .containsPattern("Scan lake.private.staff .*id > 7");
     }
 
     @Test

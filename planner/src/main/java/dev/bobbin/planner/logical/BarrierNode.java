@@ -10,24 +10,49 @@ import java.util.function.UnaryOperator;
 /**
  * Returns the rows of its input, which drops rows that the user must not see. Only expressions that cannot fail may move into
  * it. It has no physical operator.
+ *
+ * @param isClosed whether nothing may move into it, because its input can fail for a hidden row. A user's condition would decide whether it does.
  */
-public record BarrierNode(LogicalNode input) implements SingleInputNode {
+public record BarrierNode(LogicalNode input, boolean isClosed) implements SingleInputNode {
     /**
      * Protects the rows that {@code view} drops. A conjunct that enters the view is rewritten with the definitions of the
      * view's columns, so each definition that can fail gets a barrier below it too.
      */
     public static LogicalNode protectHiddenRows(LogicalNode view) {
         return addSecurityBarrier(LogicalNodes.rewriteBottomUp(
-                view,
+                closeBelowFailures(view),
                 node -> node instanceof ComputeNode compute
                                 && compute.getExpressions().stream().anyMatch(CallProperties::canFail)
                         ? compute.withInput(addSecurityBarrier(compute.input()))
                         : node));
     }
 
+    /** Returns this barrier above {@code newInput}, or that alone if it drops no unprotected rows. */
+    public LogicalNode replaceInput(LogicalNode newInput) {
+        return hasUnprotectedRows(newInput) ? withInput(newInput) : newInput;
+    }
+
     /** Returns {@code node} itself if it drops no unprotected rows. */
-    public static LogicalNode addSecurityBarrier(LogicalNode node) {
-        return hasUnprotectedRows(node) ? new BarrierNode(node) : node;
+    private static LogicalNode addSecurityBarrier(LogicalNode node) {
+        return hasUnprotectedRows(node) ? new BarrierNode(node, false) : node;
+    }
+
+    /** Adds a closed barrier above each topmost operator that drops rows, if it or an operator below it can fail. */
+    private static LogicalNode closeBelowFailures(LogicalNode node) {
+        return switch (node) {
+            case ComputeNode _, UnionNode _, AggregateNode _, WindowNode _, ExpandNode _, UnnestNode _ ->
+                node.rewriteInputs(BarrierNode::closeBelowFailures);
+            case BarrierNode _ -> node;
+            default -> canFailForSomeRows(node) ? new BarrierNode(node, true) : node;
+        };
+    }
+
+    /** No condition enters a relation of one row, such as a scalar sub-query, or a closed barrier. */
+    private static boolean canFailForSomeRows(LogicalNode node) {
+        return !LogicalNodes.hasExactlyOneRow(node)
+                && !(node instanceof BarrierNode barrier && barrier.isClosed)
+                && (node.getExpressions().stream().anyMatch(CallProperties::canRejectValues)
+                        || node.getInputs().stream().anyMatch(BarrierNode::canFailForSomeRows));
     }
 
     private static boolean hasUnprotectedRows(LogicalNode node) {
@@ -64,7 +89,7 @@ public record BarrierNode(LogicalNode input) implements SingleInputNode {
 
     /** Returns whether {@code conjunct} may be evaluated inside the input. */
     public boolean admits(Expression conjunct) {
-        return !CallProperties.canFail(conjunct);
+        return !isClosed && !CallProperties.canFail(conjunct);
     }
 
     @Override
@@ -79,7 +104,7 @@ public record BarrierNode(LogicalNode input) implements SingleInputNode {
 
     @Override
     public BarrierNode withInput(LogicalNode newInput) {
-        return new BarrierNode(newInput);
+        return new BarrierNode(newInput, isClosed);
     }
 
     @Override

@@ -59,6 +59,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,7 +135,7 @@ public final class PhysicalTranslator {
                 unfilteredScans.addAll(barrier.listScansThatRevealRows());
                 Translated input = translateInput(barrier, required);
                 barrierDepth--;
-                yield input;
+                yield barrier.isClosed() ? blockRuntimeFilters(input, _ -> false) : input;
             }
             case MaterializeNode saved -> {
                 Translated input = translateInput(saved, required);
@@ -185,16 +186,20 @@ public final class PhysicalTranslator {
                         outputs.stream().map(read::indexOf).toList(),
                         rowCount),
                 outputs);
-        // A runtime filter does not pass a call.
         return unfilteredScans.contains(scan)
-                ? rows.project(
-                        outputs,
-                        outputs.stream()
-                                .map(output -> scan.table().isPathColumn(scan.getColumn(output))
-                                        ? output
-                                        : new Expression.Call(Operators.ROW_VALUE, List.of(output), output.type()))
-                                .toList())
+                ? blockRuntimeFilters(rows, output -> scan.table().isPathColumn(scan.getColumn(output)))
                 : rows;
+    }
+
+    /** A runtime filter does not pass a call. */
+    private static Translated blockRuntimeFilters(Translated rows, Predicate<ColumnReference> isExempt) {
+        return rows.project(
+                rows.layout(),
+                rows.layout().stream()
+                        .map(column -> isExempt.test(column)
+                                ? column
+                                : new Expression.Call(Operators.ROW_VALUE, List.of(column), column.type()))
+                        .toList());
     }
 
     private Translated translateFilter(FilterNode filter, BitSet required) {

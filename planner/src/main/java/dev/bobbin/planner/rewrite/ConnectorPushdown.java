@@ -47,9 +47,9 @@ public final class ConnectorPushdown {
     public static LogicalNode pushProtectedFilters(LogicalNode root, UnaryOperator<LogicalNode> predicatePushdown) {
         return LogicalNodes.rewriteBottomUp(
                 root,
-                node -> node instanceof BarrierNode(LogicalNode input) && canHaveUnreadableValues(input)
-                        ? BarrierNode.addSecurityBarrier(
-                                pushFilters(predicatePushdown.apply(input), ConnectorPushdown::canHaveUnreadableValues))
+                node -> node instanceof BarrierNode barrier && canHaveUnreadableValues(barrier)
+                        ? barrier.replaceInput(pushFilters(
+                                predicatePushdown.apply(barrier.input()), ConnectorPushdown::canHaveUnreadableValues))
                         : node);
     }
 

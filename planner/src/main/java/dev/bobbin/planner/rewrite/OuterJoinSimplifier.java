@@ -43,7 +43,8 @@ public final class OuterJoinSimplifier {
             }
             case AggregateNode aggregate -> Columns.intersect(rejected, Columns.getIds(aggregate.keys()));
             case WindowNode window -> Columns.intersect(rejected, Columns.getIds(window.partitionKeys()));
-            case ExpandNode _, UnnestNode _, BarrierNode _, MaterializeNode _ -> rejected;
+            case BarrierNode barrier -> barrier.isClosed() ? new BitSet() : rejected;
+            case ExpandNode _, UnnestNode _, MaterializeNode _ -> rejected;
             default -> new BitSet();
         };
         return node.rewriteInputs(input -> simplify(input, inputRejected));

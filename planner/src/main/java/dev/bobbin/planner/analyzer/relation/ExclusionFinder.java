@@ -125,7 +125,10 @@ final class ExclusionFinder {
                         reference.outputs(),
                         reference.target(),
                         reference.target().outputs());
-            case AnalyzedNode.Filter filter -> visitNode(filter.input()) | checkCondition(filter.predicate());
+            case AnalyzedNode.Filter filter -> {
+                boolean lacksRows = visitNode(filter.input());
+                yield checkCondition(filter.predicate()) || lacksRows;
+            }
             case AnalyzedNode.Join join -> {
                 boolean leftLacksRows = visitNode(join.left());
                 boolean rightLacksRows = visitNode(join.right());
@@ -283,10 +286,10 @@ final class ExclusionFinder {
                         && test.name().equals(Operators.IS_NULL)
                         && findEffect(test.arguments().getFirst()).isMember();
             case Operators.EQUAL ->
-                first.isMember()
+                (first.isMember()
                                 && last.isMember()
                                 && (arguments.getFirst().type() != SimpleType.BOOLEAN
-                                        || arguments.contains(Expression.TRUE))
+                                        || arguments.contains(Expression.TRUE)))
                         || (first == Effect.NARROWED && arguments.getLast().equals(Expression.TRUE));
             case Operators.IN -> operands.stream().allMatch(Effect::isMember);
             case Operators.NOT_EQUAL -> first == Effect.TOTAL && isZero(arguments.getLast());
