@@ -28,8 +28,8 @@ lost worker's. These are the simulated queries that finish, of ten, with 80 task
 | Oldest | 5, 15, 22 | 10, 8, 0 | 10, 10, 0 |
 | Random | 5, 15 | 10, 5 | 10, 8 |
 
-Uptime predicts nothing under random kills, so the last difference may be noise. Tasks that take half of a worker's lifetime or more can
-still exhaust their retries.
+Uptime predicts nothing under random kills, so the last difference may be noise. Tasks that take half of a worker's lifetime or more got
+[a rule of their own](bugs/long-tasks-exhaust-retries.md) later.
 
 ## Growth
 

@@ -4,5 +4,9 @@
 - **Symptom:** While the oldest of three workers is killed every 10 s, queries with tasks of 22 s end with `TASK_RETRIES_EXHAUSTED`.
 - **Cause:** Only an attempt that starts in a worker's first 7 s can finish. `RetryPlacement` accepts any worker with under half of the lost
   one's uptime, and does not consider the task's duration.
-- **State:** Open. Termination notices or a lower `max_task_input_size` avoid it.
-- **Test:** `MachineChurnTest.tasksThatNeedMostOfAWorkersLifetimeSurviveKills` is an expected failure.
+- **Fix:** After two losses, a task that takes over half of the lost worker's uptime waits for a worker on which it ends in time, with half of the spare
+  time as a margin. The duration comes from the lost attempt's progress. The simulated queries that finish went from 0 to 10 of 10.
+- **Failed attempts:** An earlier fix left some losses uncharged, which gave a task that kills workers up to 21 attempts.
+- **Cost:** If the kills end, such a task waits for up to the lost worker's uptime, which is less than twice its own duration. A new leader does not know the losses.
+  No placement helps against kills at random times, or a task that is longer than every worker's lifetime. Those exhaust five attempts, as P5 says.
+- **Test:** `MachineChurnTest.tasksThatNeedMostOfAWorkersLifetimeSurviveKills` and `waitForAYoungWorkerEndsWhenTheKillsDo`.

@@ -6,7 +6,8 @@
 - **Fix:** An attempt without shared inputs passes one that waits for the pool. A waiting short attempt stops the admission of the stages that occupy
   the pool.
 - **Failed attempts:** None.
-- **Still open:** The leader counts the waiting attempts against a worker's short slots. If they fill all of them, other short queries wait until the
-  long stage's running attempts end.
+- **Second cause:** The leader counted the waiting attempts against a worker's short slots, and they could fill all of them. A heartbeat now names
+  those that have waited 1 s, or 8 s in a medium slot, and the leader demotes their stage. That query then waits in a lower class, and other short ones for
+  about a second. `ShortSlotsTest.aShortQueryDoesNotWaitForAttemptsThatAwaitSharedMemory` tests it.
 - **Cost:** The long stage leaves threads idle until its running attempts end, and loads its broadcast again.
 - **Test:** `AttemptSlotsTest.aShortAttemptThatWaitsForTheSharedPoolBlocksOnlyStagesThatOccupyIt`.

@@ -51,6 +51,8 @@ public sealed interface WorkerControlMessage {
      * Answers {@link AnnounceLeader} of {@code term}.
      *
      * @param attempts every queued or running attempt
+     * @param shortAttemptIds those of {@code attempts} that occupy or await a short slot
+     * @param mediumAttemptIds those that occupy or await a medium slot
      * @param results every unacknowledged result
      * @param queryIds every query for which the worker holds a stage, so that the leader can end those that it missed
      */
@@ -58,18 +60,24 @@ public sealed interface WorkerControlMessage {
             long term,
             WorkerInfo worker,
             List<AttemptProgress> attempts,
+            List<AttemptId> shortAttemptIds,
+            List<AttemptId> mediumAttemptIds,
             List<AttemptResult> results,
             List<QueryId> queryIds)
             implements Report {}
 
     /**
      * @param attempts every attempt that has started and not ended
+     * @param blockedAttemptIds the queued attempts that have waited for shared memory for longer than their priority lets them compute
+     * @param freeDiskBytes the space that is left for spill files
      * @param uptimeMillis the time since the start of the worker's process
      * @param stopDelayMillis the time until a worker that has had a termination notice stops, or null without a notice
      * @param cache null if the data cache has no reclaimable space
      */
     record Heartbeat(
             List<AttemptProgress> attempts,
+            List<AttemptId> blockedAttemptIds,
+            long freeDiskBytes,
             long uptimeMillis,
             @Nullable Long stopDelayMillis,
             @Nullable CacheUsage cache)

@@ -26,6 +26,8 @@ class WorkerControlMessageTest {
                 3,
                 new WorkerInfo("w1", "r1", "localhost", 0, 4, 100, 200),
                 List.of(),
+                List.of(),
+                List.of(),
                 List.of(result),
                 List.of(queryId));
 

@@ -2,6 +2,7 @@ package dev.bobbin.worker;
 
 import dev.bobbin.control.AttemptPriority;
 import dev.bobbin.control.WorkerInfo;
+import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.plan.stage.PlanningLimits;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides when queued attempts may start, so that their memory fits. Short, medium and long attempts each have one slot for each
@@ -76,6 +78,25 @@ final class AttemptSlots {
 
     List<Attempt> listRunning() {
         return slotClasses.stream().flatMap(slots -> slots.running().stream()).toList();
+    }
+
+    /** Returns the attempts that occupy or await a slot of {@code priority}. A demoted attempt can still be among them. */
+    List<AttemptId> listAttemptIds(AttemptPriority priority) {
+        SlotClass slots = getSlots(priority);
+        return Stream.concat(slots.running().stream(), slots.queue().stream())
+                .map(Attempt::getId)
+                .toList();
+    }
+
+    /** Returns the queued attempts with shared inputs that have waited for memory for as long as their priority lets them compute. */
+    List<AttemptId> listBlockedAttemptIds() {
+        return Stream.concat(shortSlots.queue().stream(), mediumSlots.queue().stream())
+                .filter(attempt -> !isNegligible(attempt.getStage())
+                        && !attempt.getStage().isLoaded()
+                        && attempt.getMemoryWaitTime().toMillis()
+                                >= attempt.getPriority().getMaxCpuMillis())
+                .map(Attempt::getId)
+                .toList();
     }
 
     /** Gives a slot to the next attempt that can start. The caller must load its stage before the next call. */
@@ -212,10 +233,11 @@ final class AttemptSlots {
     }
 
     private SlotClass getSlots(Attempt attempt) {
-        if (attempt.isRecovery()) {
-            return recoverySlots;
-        }
-        return switch (attempt.getPriority()) {
+        return attempt.isRecovery() ? recoverySlots : getSlots(attempt.getPriority());
+    }
+
+    private SlotClass getSlots(AttemptPriority priority) {
+        return switch (priority) {
             case SHORT -> shortSlots;
             case MEDIUM -> mediumSlots;
             case LONG -> longSlots;

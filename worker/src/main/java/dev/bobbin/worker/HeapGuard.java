@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * The last protection against memory that no operator accounts for. When live objects nearly fill the heap, it evicts one
- * attempt. If garbage collection still takes {@link #THRASHING_TIME_FRACTION} of the time, it ends the process.
+ * attempt. If garbage collection still takes {@link #THRASHING_TIME_FRACTION} of the time, it evicts all attempts, and then ends the process.
  */
 final class HeapGuard {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
@@ -40,6 +40,8 @@ final class HeapGuard {
 
         void evictAttempt();
 
+        void evictAllAttempts();
+
         void exit();
     }
 
@@ -74,6 +76,11 @@ final class HeapGuard {
             }
             windowMillis = 0;
             windowCollectionMillis = 0;
+        } else if (windowMillis >= THRASHING_WINDOW_MILLIS / 2
+                && windowCollectionMillis > THRASHING_TIME_FRACTION * windowMillis
+                && process.getLiveFraction() > MAX_LIVE_FRACTION) {
+            // The attempt that holds the memory may never be the one that allocates fastest.
+            process.evictAllAttempts();
         }
         if (process.getLiveFraction() > MAX_LIVE_FRACTION) {
             process.reclaimMemory();

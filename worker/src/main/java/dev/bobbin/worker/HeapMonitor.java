@@ -119,6 +119,11 @@ final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
     }
 
     @Override
+    public void evictAllAttempts() {
+        worker.listRunningAttempts().forEach(Attempt::evict);
+    }
+
+    @Override
     public void exit() {
         try {
             LOG.error("The worker exits, because garbage collection takes nearly all of its time");

@@ -26,9 +26,20 @@ final class SpillQuota {
     @GuardedBy("this")
     private int holderCount;
 
+    private volatile long freeDiskBytes;
+
     SpillQuota(Path rootDirectory, long limitBytes) {
         this.rootDirectory = rootDirectory;
         this.limitBytes = limitBytes;
+    }
+
+    /** Blocks while the disk is stalled, so the heartbeats' thread must not call it. */
+    void measureFreeDisk() {
+        freeDiskBytes = rootDirectory.toFile().getUsableSpace();
+    }
+
+    long getFreeDiskBytes() {
+        return freeDiskBytes;
     }
 
     Account openAccount(AttemptId attemptId) {

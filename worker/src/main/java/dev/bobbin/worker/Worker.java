@@ -2,6 +2,7 @@ package dev.bobbin.worker;
 
 import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.bobbin.control.AttemptPriority;
 import dev.bobbin.control.AttemptProgress;
 import dev.bobbin.control.AttemptStatistics;
 import dev.bobbin.control.WorkerControlMessage.AcknowledgeResults;
@@ -119,6 +120,8 @@ final class Worker {
                         term,
                         context.info(),
                         listProgress(),
+                        slots.listAttemptIds(AttemptPriority.SHORT),
+                        slots.listAttemptIds(AttemptPriority.MEDIUM),
                         List.copyOf(results.values()),
                         stages.keySet().stream()
                                 .map(StageKey::queryId)
@@ -209,6 +212,8 @@ final class Worker {
     private Heartbeat createHeartbeat() {
         return new Heartbeat(
                 listProgress().stream().filter(AttemptProgress::started).toList(),
+                slots.listBlockedAttemptIds(),
+                context.spillQuota().getFreeDiskBytes(),
                 uptime.elapsed().toMillis(),
                 stopUptime == null ? null : stopUptime.minus(uptime.elapsed()).toMillis(),
                 context.cacheUsage().get().orElse(null));

@@ -23,7 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -52,6 +54,8 @@ public final class WorkerNode implements AutoCloseable {
     private final Worker worker;
     private final HeapMonitor heapMonitor;
     private final AtomicLong skippedHeartbeatCount = new AtomicLong();
+    private final ScheduledExecutorService diskMonitor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("disk-monitor").daemon().factory());
     private final Duration drainTimeout;
     private final Optional<HttpServer> monitoringServer;
 
@@ -76,6 +80,12 @@ public final class WorkerNode implements AutoCloseable {
         CpuScheduler shortCpu = lowersPriority ? new CpuScheduler(permitCount) : longCpu;
         attemptThreads = new AttemptThreads(lowersPriority);
         dataCache = new DataCacheService(createCacheSettings(configuration), permitCount);
+        SpillQuota spillQuota = new SpillQuota(
+                spillDirectory,
+                configuration
+                        .find(WorkerConfig.MAX_SPILL_SIZE)
+                        .orElse(Files.getFileStore(spillDirectory).getTotalSpace() / 4));
+        spillQuota.measureFreeDisk();
         worker = new Worker(
                 new WorkerContext(
                         info,
@@ -83,16 +93,11 @@ public final class WorkerNode implements AutoCloseable {
                         new AttemptResources(new SpoolClient(shortSpoolTransport), shortCpu),
                         new AttemptResources(new SpoolClient(spoolTransport), longCpu),
                         FaultInjector.of(configuration),
-                        new SpillQuota(
-                                spillDirectory,
-                                configuration
-                                        .find(WorkerConfig.MAX_SPILL_SIZE)
-                                        .orElse(Files.getFileStore(spillDirectory)
-                                                        .getTotalSpace()
-                                                / 4)),
+                        spillQuota,
                         dataCache::findUsage),
                 attemptThreads);
         heapMonitor = new HeapMonitor(worker);
+        Future<?> _ = diskMonitor.scheduleWithFixedDelay(spillQuota::measureFreeDisk, 1, 1, TimeUnit.SECONDS);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Gauge.builder("bobbin.worker.attempts", worker::getAttemptCount)
                 .description("Queued and running attempts")
@@ -182,6 +187,7 @@ public final class WorkerNode implements AutoCloseable {
         spoolTransport.close();
         shortSpoolTransport.close();
         heapMonitor.close();
+        diskMonitor.shutdownNow();
         monitoringServer.ifPresent(HttpServer::close);
     }
 }

@@ -140,6 +140,20 @@ class AttemptSlotsTest {
         assertThat(slots.admitNext().orElseThrow().getStage()).isSameAs(waiting);
     }
 
+    @Test
+    void aShortAttemptThatWaitsForTheSharedPoolIsReportedAsBlocked() throws InterruptedException {
+        WorkerStage occupying = enqueueAttempts(LONG, TASK_MEMORY_BYTES, SHARED_POOL_BYTES, false);
+        assertThat(slots.admitNext()).isPresent();
+        var _ = occupying.acquire();
+        enqueueAttempts(SHORT, TASK_MEMORY_BYTES, SHARED_POOL_BYTES, false);
+        assertThat(slots.admitNext()).isEmpty();
+
+        Thread.sleep(SHORT.getMaxCpuMillis());
+
+        assertThat(slots.listAttemptIds(SHORT)).hasSize(2 * THREAD_COUNT);
+        assertThat(slots.listBlockedAttemptIds()).isNotEmpty().isSubsetOf(slots.listAttemptIds(SHORT));
+    }
+
     private WorkerStage enqueueAttempts(AttemptPriority priority, long taskMemoryBytes) {
         return enqueueAttempts(priority, taskMemoryBytes, 0, false);
     }

@@ -12,6 +12,9 @@ class HeapGuardTest {
     private static final class FakeProcess implements HeapGuard.Subject {
         double liveFraction;
         double reclaimableFraction;
+        /** The part of {@code liveFraction} that belongs to an attempt that never allocates fastest. */
+        double idleAttemptFraction;
+
         long collectionMillis;
         int evictionCount;
         boolean exited;
@@ -45,6 +48,12 @@ class HeapGuardTest {
         @Override
         public void evictAttempt() {
             evictionCount++;
+        }
+
+        @Override
+        public void evictAllAttempts() {
+            liveFraction -= idleAttemptFraction;
+            idleAttemptFraction = 0;
         }
 
         @Override
@@ -88,7 +97,19 @@ class HeapGuardTest {
         assertThat(process.exited).isTrue();
     }
 
-    /** The evictions free nothing, as when the worker attributes the memory to the wrong attempts. */
+    @Test
+    void evictsEveryAttemptBeforeItExits() {
+        process.liveFraction = 0.99;
+        process.idleAttemptFraction = 0.5;
+
+        for (int index = 0; index < 900; index++) {
+            runChecks(1, 100, process.liveFraction > 0.9 ? 95 : 5);
+        }
+
+        assertThat(process.exited).isFalse();
+    }
+
+    /** No eviction frees anything, as when the thread that holds the memory reaches no yield point. */
     @Test
     @ExpectedFailure("uncounted-worker-memory-fails-other-query")
     void workerSurvivesAHeapThatIsFullOfUncountedMemory() {

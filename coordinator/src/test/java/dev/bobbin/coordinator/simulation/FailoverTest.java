@@ -125,7 +125,8 @@ class FailoverTest {
         Peer<WorkerControlMessage> deadConnection = _ -> {};
         leader.onWorkerReport(
                 deadConnection,
-                new WorkerControlMessage.Register(cluster.log.getTerm(), info, List.of(), List.of(), List.of()));
+                new WorkerControlMessage.Register(
+                        cluster.log.getTerm(), info, List.of(), List.of(), List.of(), List.of(), List.of()));
         leader.onWorkerDisconnected(deadConnection);
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 10));
 

@@ -3,7 +3,6 @@ package dev.bobbin.coordinator.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
-import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -204,9 +203,22 @@ class MachineChurnTest {
 
     /** Each worker lives for 29 s, so a task that starts on a new one would end in time. */
     @Test
-    @ExpectedFailure("long-tasks-exhaust-retries")
     void tasksThatNeedMostOfAWorkersLifetimeSurviveKills() {
         assertQueriesSurviveKills(3, 22_000);
+    }
+
+    @Test
+    void waitForAYoungWorkerEndsWhenTheKillsDo() {
+        options.workerCount = 3;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 22_000));
+        for (int killCount = 0; killCount < 2; killCount++) {
+            cluster.events.runFor(18_000);
+            cluster.startedAttempts.getLast().worker().crash(true);
+        }
+
+        assertThat(cluster.runUntilDone(client)).isLessThan(40_000 + 28_000);
+        assertThat(client.failure).isNull();
     }
 
     private void assertQueriesSurviveKills(int victimCount, long taskMillis) {

@@ -257,16 +257,25 @@ class QueryIsolationTest {
 
     /** The worker evicts the attempt that allocates fastest, which need not be the one that holds the uncounted memory. */
     @Test
-    @ExpectedFailure("uncounted-worker-memory-fails-other-query")
-    void taskSurvivesEvictionsThatAnotherQueryCauses() {
-        cluster.submit(QuerySpec.createChain(1, cluster.workers.size(), HOUR_MILLIS));
-        cluster.events.runFor(10_000);
+    void taskSurvivesEvictionsThatShortQueriesCauseOnTheOnlyWorker() {
+        cluster.workers.stream().skip(1).forEach(worker -> worker.crash(true));
+        SimulatedWorker worker = cluster.workers.getFirst();
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 60_000));
-        evictAttempts(client, 5);
+        for (int index = 0; index < 30 && !client.isDone(); index++) {
+            cluster.events.runFor(5000);
+            cluster.submit(QuerySpec.createChain(1, 1, 500));
+            cluster.events.runFor(200);
+            List<AttemptId> attemptIds = worker.getStartedAttemptIds();
+            attemptIds.stream()
+                    .filter(attemptId -> attemptIds.size() > 1
+                            && attemptId.taskId().queryId().equals(client.queryId))
+                    .forEach(worker::evictAttempt);
+        }
 
-        cluster.runUntilDone(client);
+        cluster.clients.forEach(cluster::runUntilDone);
 
-        assertThat(client.failure).isNull();
+        assertThat(cluster.clients).extracting(each -> each.failure).containsOnlyNulls();
+        assertThat(client.status.statistics().failedAttemptCount()).isEqualTo(4);
     }
 
     @Test

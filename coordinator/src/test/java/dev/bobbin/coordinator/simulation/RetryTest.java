@@ -280,6 +280,28 @@ class RetryTest {
     }
 
     @Test
+    void onlyTaskOfAnIdleClusterFindsAWorkerWithFreeDiskSpace() {
+        options.workerCount = 15;
+        SimulatedCluster probe = SimulatedCluster.start(options);
+        probe.workers.forEach(worker -> worker.immediateError = ExecutionErrorCode.SPILL_FAILED);
+        probe.runUntilDone(probe.submit(QuerySpec.createChain(1, 1, 1000)));
+        assertThat(probe.startedAttempts).hasSize(5);
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        for (SimulatedCluster.StartedAttempt attempt : probe.startedAttempts) {
+            SimulatedWorker worker = cluster.workers.get(probe.workers.indexOf(attempt.worker()));
+            worker.immediateError = ExecutionErrorCode.SPILL_FAILED;
+            worker.freeDiskBytes = 1 << 20;
+        }
+        cluster.events.runFor(1000);
+
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 1000));
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+        assertThat(client.status.statistics().failedAttemptCount()).isEqualTo(3);
+    }
+
+    @Test
     void queryFailsIfTheDisksOfAllWorkersAreFull() {
         options.workerCount = 15;
         SimulatedCluster cluster = SimulatedCluster.start(options);

@@ -46,11 +46,13 @@ import dev.bobbin.spool.SpoolErrorCode;
 import dev.bobbin.spool.client.InlineCopy;
 import dev.bobbin.worker.WorkerErrorCode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -81,6 +83,7 @@ final class SimulatedWorker extends SimulatedProcess {
     private static final class Attempt {
         final StartAttempt command;
         final StageDescriptor descriptor;
+        final long queueMillis;
         AttemptPriority priority;
         List<SpoolEndpoint> spoolNodes;
         boolean writeRefused;
@@ -99,7 +102,8 @@ final class SimulatedWorker extends SimulatedProcess {
         /** Whether it gets a tenth of the CPU time, as an injected straggler does. */
         boolean starved;
 
-        Attempt(StartAttempt command, StageDescriptor descriptor) {
+        Attempt(StartAttempt command, StageDescriptor descriptor, long queueMillis) {
+            this.queueMillis = queueMillis;
             this.command = command;
             this.spoolNodes = command.spoolNodes();
             this.priority = command.priority();
@@ -132,6 +136,10 @@ final class SimulatedWorker extends SimulatedProcess {
     /** Whether no attempt can start, as when canceled ones never return their threads. */
     boolean threadsStuck;
 
+    /** The queries whose attempts cannot start, as when their broadcasts do not fit beside those of a running stage. */
+    final Set<QueryId> queryIdsWithoutSharedMemory = new HashSet<>();
+
+    long freeDiskBytes = 1L << 40;
     int slowdown = 1;
 
     @Nullable
@@ -206,6 +214,12 @@ final class SimulatedWorker extends SimulatedProcess {
     private void sendHeartbeat() {
         leader.accept(new Heartbeat(
                 listProgress().stream().filter(AttemptProgress::started).toList(),
+                attempts.values().stream()
+                        .filter(attempt -> awaitsSharedMemory(attempt)
+                                && events.getMillis() - attempt.queueMillis >= attempt.priority.getMaxCpuMillis())
+                        .map(attempt -> attempt.command.attemptId())
+                        .toList(),
+                freeDiskBytes,
                 events.getMillis() - startMillis,
                 stopMillis == null ? null : stopMillis - events.getMillis(),
                 cacheUsage));
@@ -217,6 +231,19 @@ final class SimulatedWorker extends SimulatedProcess {
                                 attemptId.taskId().queryId(), 0L)));
             }
         });
+    }
+
+    private boolean awaitsSharedMemory(Attempt attempt) {
+        return !attempt.started
+                && queryIdsWithoutSharedMemory.contains(
+                        attempt.command.attemptId().taskId().queryId());
+    }
+
+    private List<AttemptId> listAttemptIds(SlotClass slotClass) {
+        return attempts.values().stream()
+                .filter(attempt -> attempt.getSlotClass() == slotClass)
+                .map(attempt -> attempt.command.attemptId())
+                .toList();
     }
 
     private void handleCommand(Command command, Link<WorkerControlMessage> link) {
@@ -239,7 +266,14 @@ final class SimulatedWorker extends SimulatedProcess {
                         .map(StageKey::queryId)
                         .distinct()
                         .toList();
-                leader.accept(new Register(term, info, listProgress(), List.copyOf(results.values()), queryIds));
+                leader.accept(new Register(
+                        term,
+                        info,
+                        listProgress(),
+                        listAttemptIds(SlotClass.SHORT),
+                        listAttemptIds(SlotClass.MEDIUM),
+                        List.copyOf(results.values()),
+                        queryIds));
                 if (stopMillis != null) {
                     sendHeartbeat();
                 }
@@ -284,9 +318,9 @@ final class SimulatedWorker extends SimulatedProcess {
             }
             cluster.assignments.add(new SimulatedCluster.StartedAttempt(attemptId, this, events.getMillis()));
             if (attemptId.number() > 0) {
-                attempts.putFirst(attemptId, new Attempt(start, descriptor));
+                attempts.putFirst(attemptId, new Attempt(start, descriptor, events.getMillis()));
             } else {
-                attempts.putLast(attemptId, new Attempt(start, descriptor));
+                attempts.putLast(attemptId, new Attempt(start, descriptor, events.getMillis()));
             }
         }
     }
@@ -342,6 +376,7 @@ final class SimulatedWorker extends SimulatedProcess {
         for (Attempt attempt : attempts.values()) {
             if (!attempt.started
                     && !threadsStuck
+                    && !awaitsSharedMemory(attempt)
                     && running.count(attempt.getSlotClass()) < threadCount
                     && running.count(SlotClass.SHORT)
                                     + Math.min(running.count(SlotClass.LONG), threadCount)

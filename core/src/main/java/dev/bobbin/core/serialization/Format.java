@@ -19,7 +19,7 @@ public enum Format {
     LOG(6),
     /** Plans, splits and the other records that log entries and messages carry as bytes. */
     PLAN(6),
-    WORKER_CONTROL(5),
+    WORKER_CONTROL(6),
     SPOOL_CONTROL(5),
     SPOOL_DATA(3),
     /** The files of a spool node. */

@@ -159,7 +159,7 @@ final class SimulatedFleet implements AutoCloseable {
 
         private synchronized void sendHeartbeat() {
             if (leader != null) {
-                leader.send(new WorkerControlMessage.Heartbeat(listProgress(), 0, null, null));
+                leader.send(new WorkerControlMessage.Heartbeat(listProgress(), List.of(), 0, 0, null, null));
             }
         }
 
@@ -179,7 +179,13 @@ final class SimulatedFleet implements AutoCloseable {
                 case WorkerControlMessage.AnnounceLeader _ -> {
                     leader = connection;
                     leader.send(new WorkerControlMessage.Register(
-                            term, info, listProgress(), List.copyOf(results.values()), List.<QueryId>of()));
+                            term,
+                            info,
+                            listProgress(),
+                            List.of(),
+                            List.of(),
+                            List.copyOf(results.values()),
+                            List.<QueryId>of()));
                 }
                 case StartAttempt start -> {
                     running.add(start.attemptId());

@@ -4,6 +4,7 @@ import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
+import dev.bobbin.coordinator.state.Task;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -65,7 +66,7 @@ final class MemoryIsolation {
         return reserved.and(worker -> countConflictingAttempts(task, worker) == 0);
     }
 
-    /** Short queries of other stages never wait for a reservation. */
+    /** Short queries of other stages wait for reservations only during a task's last attempt, which they could otherwise evict. */
     private boolean canShareWorker(TaskRun task, RemoteWorker worker) {
         TaskRun holder = reservations.get(worker);
         if (holder == null || affectedStages.contains(task.getStage())) {
@@ -73,6 +74,7 @@ final class MemoryIsolation {
         }
         return !runsAlone(holder)
                 || (workers.getActive().size() <= countExclusiveReservations()
+                        && holder.getState().getFailedAttempts().size() < Task.MAX_FAILED_ATTEMPTS - 1
                         && policy.selectSlotClass(task.getStage()) == SlotClass.SHORT);
     }
 

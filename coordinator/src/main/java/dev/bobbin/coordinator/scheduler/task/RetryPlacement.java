@@ -17,6 +17,9 @@ record RetryPlacement(LeaderContext context, WorkerPool workers, RetryRateLimite
     /** A worker whose uptime is within this factor of a lost worker's may be the next to be lost. */
     private static final int SIMILAR_UPTIME_FACTOR = 2;
 
+    /** A task below this fraction of a lost worker's uptime ends in time on any worker that {@link #selectByUptime} selects. */
+    private static final double MIN_LIFETIME_FRACTION = 1 - 1.0 / SIMILAR_UPTIME_FACTOR;
+
     /** Two attempts never share a worker. Each further condition applies if an active worker meets it and those before it. */
     Predicate<RemoteWorker> selectWorkers(TaskRun task) {
         if (task.acceptsAnyWorker()) {
@@ -26,16 +29,58 @@ record RetryPlacement(LeaderContext context, WorkerPool workers, RetryRateLimite
         boolean isDuplicate = task.isDuplicated();
         Predicate<RemoteWorker> acceptable =
                 worker -> !task.hasAttemptOn(worker) && !(isDuplicate && task.hasFailedOn(worker));
+        if (!isDuplicate) {
+            acceptable = acceptable.and(selectByRemainingLifetime(task));
+        }
         for (Predicate<RemoteWorker> preferred : List.<Predicate<RemoteWorker>>of(
                 selectByUptime(task),
                 worker -> !task.avoidsWorker(worker),
                 selectHealthyWorkers(task),
+                selectByFreeDisk(task),
                 worker -> !retryLimiter.isOnFailingRack(worker))) {
             if (workers.getActive().stream().anyMatch(acceptable.and(preferred))) {
                 acceptable = acceptable.and(preferred);
             }
         }
         return acceptable;
+    }
+
+    /** Returns whether the task has lost several workers, and takes most but not all of the last one's lifetime. */
+    static boolean needsYoungWorker(TaskRun.WorkerLosses losses) {
+        return losses.count() >= MIN_LOSS_COUNT_FOR_UPTIME
+                && losses.taskMillis() < losses.lastUptimeMillis()
+                && losses.taskMillis() > MIN_LIFETIME_FRACTION * losses.lastUptimeMillis();
+    }
+
+    /**
+     * Makes such a task wait for a worker on which it ends in time, with half of the spare time as a margin, or for one that has far
+     * outlived the lost worker. If workers are replaced in turn, one starts within a lifetime, so the wait ends then.
+     */
+    private Predicate<RemoteWorker> selectByRemainingLifetime(TaskRun task) {
+        long nowMillis = context.getMillis();
+        TaskRun.WorkerLosses losses = task.findWorkerLosses().orElse(null);
+        if (losses == null
+                || !needsYoungWorker(losses)
+                || nowMillis - losses.lastMillis() >= losses.lastUptimeMillis()) {
+            return _ -> true;
+        }
+        return worker -> worker.getUptimeMillis(nowMillis) < (losses.lastUptimeMillis() - losses.taskMillis()) / 2
+                || worker.getUptimeMillis(nowMillis) > SIMILAR_UPTIME_FACTOR * losses.lastUptimeMillis();
+    }
+
+    /** On an idle cluster, no other task has shown which disks are full. The last attempts need half of the median free space. */
+    private Predicate<RemoteWorker> selectByFreeDisk(TaskRun task) {
+        if (task.findReportedError().isEmpty()
+                || task.getState().getFailedAttempts().size() < MIN_FAILURE_COUNT_FOR_EXCLUSION) {
+            return _ -> true;
+        }
+        long medianBytes = workers.getActive().stream()
+                .mapToLong(RemoteWorker::getFreeDiskBytes)
+                .sorted()
+                .skip(workers.getActive().size() / 2)
+                .findFirst()
+                .orElse(0);
+        return worker -> worker.getFreeDiskBytes() >= medianBytes / 2;
     }
 
     /**

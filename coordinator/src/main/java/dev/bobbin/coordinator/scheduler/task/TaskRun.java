@@ -36,8 +36,14 @@ final class TaskRun {
     /** The name of the last error that a worker reported for the task, and the time of the first one. */
     record ReportedError(String name, long firstMillis) {}
 
-    /** How many workers were lost while they ran the task, and the uptime that the last one reached. */
-    record WorkerLosses(int count, long lastUptimeMillis) {}
+    /**
+     * The workers that were lost while they ran the task.
+     *
+     * @param lastMillis the time of the last loss
+     * @param lastUptimeMillis the uptime that the last worker reached
+     * @param taskMillis the time that its attempt was expected to take in total; infinite if unknown
+     */
+    record WorkerLosses(int count, long lastMillis, long lastUptimeMillis, double taskMillis) {}
 
     private final StageRun stage;
     private final int index;
@@ -242,8 +248,9 @@ final class TaskRun {
         return failedWorkerIds.contains(worker.getId());
     }
 
-    void recordWorkerLoss(long uptimeMillis) {
-        workerLosses = new WorkerLosses(workerLosses == null ? 1 : workerLosses.count() + 1, uptimeMillis);
+    void recordWorkerLoss(long nowMillis, long uptimeMillis, double taskMillis) {
+        workerLosses = new WorkerLosses(
+                workerLosses == null ? 1 : workerLosses.count() + 1, nowMillis, uptimeMillis, taskMillis);
     }
 
     Optional<WorkerLosses> findWorkerLosses() {

@@ -57,12 +57,17 @@ final class WorkerEvents implements WorkerListener {
                             () -> worker.send(new WorkerControlMessage.EndQuery(context.getTerm(), queryId)));
         }
         for (AttemptResult result : register.results()) {
-            adoptAttempt(worker, result.attemptId());
+            adoptAttempt(worker, result.attemptId(), SlotClass.LONG);
             onResult(worker, result);
         }
-        for (AttemptProgress progress : register.attempts()) {
-            adoptAttempt(worker, progress.attemptId());
-            onProgress(worker, progress);
+        // The long attempts come first, since their count decides whether the worker has room for a demoted one.
+        for (SlotClass slotClass : List.of(SlotClass.LONG, SlotClass.MEDIUM, SlotClass.SHORT)) {
+            for (AttemptProgress progress : register.attempts()) {
+                if (getSlotClass(register, progress.attemptId()) == slotClass) {
+                    adoptAttempt(worker, progress.attemptId(), slotClass);
+                    onProgress(worker, progress);
+                }
+            }
         }
         List<AttemptId> obsoleteIds = register.attempts().stream()
                 .map(AttemptProgress::attemptId)
@@ -83,15 +88,25 @@ final class WorkerEvents implements WorkerListener {
                     }
                     attempt.recordProgress(progress, context);
                     registry.updateRemainingTime(attempt);
-                    // An adopted or a recovery attempt is in another class here than on its worker, so every attempt
-                    // counts.
+                    // A recovery attempt has its priority only on its worker, so every attempt counts. An attempt can
+                    // be adopted into a class from which its stage is already demoted.
                     for (SlotClass slotClass : List.of(SlotClass.SHORT, SlotClass.MEDIUM)) {
-                        if (progress.exceedsLimits(slotClass.getPriority())
-                                && !attempt.getStage().isDemotedFrom(slotClass)) {
-                            registry.demoteStage(attempt.getStage(), slotClass).forEach(tracker::cancelAttempt);
+                        if (attempt.getStage().isDemotedFrom(slotClass)
+                                ? attempt.getSlotClass() == slotClass
+                                : progress.exceedsLimits(slotClass.getPriority())) {
+                            demoteStage(attempt.getStage(), slotClass);
                         }
                     }
                 }));
+    }
+
+    @Override
+    public void onBlocked(RemoteWorker worker, AttemptId attemptId) {
+        registry.findAttempt(worker, attemptId)
+                .filter(attempt ->
+                        attempt.getSlotClass() == SlotClass.SHORT || attempt.getSlotClass() == SlotClass.MEDIUM)
+                .ifPresent(attempt -> context.runForQuery(
+                        attempt.getQueryId(), () -> demoteStage(attempt.getStage(), attempt.getSlotClass())));
     }
 
     @Override
@@ -160,7 +175,13 @@ final class WorkerEvents implements WorkerListener {
                 return;
             }
             if (countsAsFailure && attempt.hasStarted()) {
-                task.recordWorkerLoss(worker.getUptimeMillis(context.getMillis()));
+                task.recordWorkerLoss(
+                        context.getMillis(),
+                        worker.getUptimeMillis(context.getMillis()),
+                        attempt.getProgress().elapsedMillis() + attempt.estimateRemainingMillis());
+                task.findWorkerLosses()
+                        .filter(RetryPlacement::needsYoungWorker)
+                        .ifPresent(losses -> context.schedule(losses.lastUptimeMillis(), context::requestPass));
             }
             task.avoidWorker(worker);
             if (task.getAttempts().size() == 1) {
@@ -170,13 +191,25 @@ final class WorkerEvents implements WorkerListener {
         });
     }
 
+    private void demoteStage(StageRun stage, SlotClass slotClass) {
+        registry.demoteStage(stage, slotClass).forEach(tracker::cancelAttempt);
+        context.requestPass();
+    }
+
+    private static SlotClass getSlotClass(Register register, AttemptId attemptId) {
+        if (register.shortAttemptIds().contains(attemptId)) {
+            return SlotClass.SHORT;
+        }
+        return register.mediumAttemptIds().contains(attemptId) ? SlotClass.MEDIUM : SlotClass.LONG;
+    }
+
     private void forEachAttempt(RemoteWorker worker, Consumer<AttemptRun> action) {
         registry.listAttempts(worker)
                 .forEach(attempt -> context.runForQuery(attempt.getQueryId(), () -> action.accept(attempt)));
     }
 
     /** Adopts an attempt that an earlier leader or connection started, unless it can no longer win. */
-    private void adoptAttempt(RemoteWorker worker, AttemptId attemptId) {
+    private void adoptAttempt(RemoteWorker worker, AttemptId attemptId, SlotClass slotClass) {
         context.runForQuery(context.getState().getOwnerId(attemptId.taskId().queryId()), () -> {
             TaskRun task = registry.findTask(attemptId.taskId()).orElse(null);
             if (task != null && task.canAdopt(attemptId)) {
@@ -184,7 +217,7 @@ final class WorkerEvents implements WorkerListener {
                         List.of(), 0, !task.getAttempts().isEmpty());
                 registry.addWorker(task.getStage().getQuery(), worker);
                 task.getStage().getDescriptors().addWorker(worker);
-                registry.addAttempt(new AttemptRun(attemptId, task, worker, SlotClass.LONG, assignment, context));
+                registry.addAttempt(new AttemptRun(attemptId, task, worker, slotClass, assignment, context));
             }
         });
     }

@@ -41,6 +41,7 @@ public final class RemoteWorker {
     private Phase phase = Phase.RESPONSIVE;
     private boolean shuttingDown;
     private long startMillis;
+    private long freeDiskBytes;
     private boolean savedTask;
     private long lastHeartbeatMillis;
     private long lastProgressMillis;
@@ -166,6 +167,15 @@ public final class RemoteWorker {
 
     void recordUptime(long uptimeMillis, long nowMillis) {
         startMillis = nowMillis - uptimeMillis;
+    }
+
+    /** Returns the space for spill files, or 0 before the first heartbeat. */
+    public long getFreeDiskBytes() {
+        return freeDiskBytes;
+    }
+
+    void setFreeDiskBytes(long newFreeDiskBytes) {
+        freeDiskBytes = newFreeDiskBytes;
     }
 
     long getLastHeartbeatMillis() {

@@ -12,6 +12,9 @@ public interface WorkerListener {
 
     void onProgress(RemoteWorker worker, AttemptProgress progress);
 
+    /** The attempt is still queued, and has waited too long for shared memory. This is repeated with each heartbeat. */
+    void onBlocked(RemoteWorker worker, AttemptId attemptId);
+
     void onWriteRefused(RemoteWorker worker, AttemptId attemptId, long writtenBytes);
 
     void onResult(RemoteWorker worker, AttemptResult result);

@@ -155,6 +155,8 @@ public final class WorkerMonitor {
         switch (report) {
             case Heartbeat heartbeat -> {
                 heartbeat.attempts().forEach(progress -> listener.onProgress(worker, progress));
+                heartbeat.blockedAttemptIds().forEach(attemptId -> listener.onBlocked(worker, attemptId));
+                worker.setFreeDiskBytes(heartbeat.freeDiskBytes());
                 cacheUsages.put(worker.getId(), Optional.ofNullable(heartbeat.cache()));
                 worker.recordUptime(heartbeat.uptimeMillis(), context.getMillis());
                 if (heartbeat.stopDelayMillis() != null) {
