@@ -1,24 +1,45 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
+import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
+import dev.bobbin.connectors.iceberg.deletion.Listings;
+import dev.bobbin.connectors.iceberg.deletion.ProtectedFiles;
 import dev.bobbin.connectors.iceberg.metastore.ChangeOutcome;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.TableFiles;
+import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
 
 /** Runs the collector on the garbage of one name. It changes nothing in the catalog. */
 public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChange {
+    private static final String ACTION = "find uncommitted writes";
+    private static final String OPEN_WRITE_REASON =
+            "this catalog knows no outcome of their write. If that is running, or has failed and can be resumed, kill_query ends it";
+
     @Override
     public CommitDecision decideUpdate(CommitAttempt attempt) {
         return CommitDecision.NO_EFFECT;
@@ -29,17 +50,73 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
         return Optional.empty();
     }
 
-    /** Returns a warning about the data files of the table's writes that are neither committed nor cleaned up, which are no garbage yet. */
-    public List<String> describeOpenWrites(Metastore metastore, FileStorage storage) {
-        TableMetadata table = metastore.findTable(purge.name()).orElse(null);
-        if (table == null) {
-            return List.of();
+    /**
+     * Deletes the garbage, and returns the warnings. The data files of a write that is neither committed nor cleaned up are no garbage, but
+     * can have erased rows.
+     *
+     * @throws BobbinException with {@code PURGE_INCOMPLETE} if such a write has files from before the drop or the expiry
+     */
+    public List<String> deleteGarbage(
+            IcebergCollector collector, CatalogCalls calls, Metastore metastore, GarbageRecorder recorder) {
+        FileStorage storage = recorder.storage();
+        // Only the record leads to a dropped table's directory, so this check precedes its removal.
+        calls.run(
+                ACTION,
+                () -> collector
+                        .listDrops(purge)
+                        .forEach((location, dropTime) -> MetadataFiles.findMetadata(
+                                        new StorageFileIo(storage), location)
+                                .filter(table -> TableDefinitions.findOwnedDirectory(table)
+                                        .isEmpty())
+                                .ifPresent(table ->
+                                        checkNoneIsEarlier(listOpenWriteFiles(table, metastore, recorder), dropTime))));
+        List<String> warnings = new ArrayList<>(collector.purgeGarbage(purge));
+        calls.run(
+                ACTION,
+                () -> metastore.findTable(purge.name()).ifPresent(table -> {
+                    Map<String, Instant> files = listOpenWriteFiles(table, metastore, recorder);
+                    if (!files.isEmpty()) {
+                        checkNoneIsEarlier(files, storage.getModificationTime(getFileAfterExpiry(table)));
+                    }
+                    warnings.addAll(GarbageRecorder.describeKeptFiles(files.keySet(), OPEN_WRITE_REASON));
+                }));
+        return warnings;
+    }
+
+    private void checkNoneIsEarlier(Map<String, Instant> files, Instant cutoff) {
+        Set<String> directories = Maps.filterValues(files, cutoff::isAfter).keySet().stream()
+                .map(IcebergLocations::getParent)
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (!directories.isEmpty()) {
+            throw new BobbinException(
+                    ConnectorErrorCode.PURGE_INCOMPLETE,
+                    "Data files of %s stay in %s, because %s. If its cluster was emptied and no other table uses them, delete them"
+                            .formatted(purge.name(), String.join(", ", directories), OPEN_WRITE_REASON));
         }
+    }
+
+    /** Returns a file that is not older than an expiry of all earlier snapshots. Later commits do not change it, so loads cannot fail every purge. */
+    private static String getFileAfterExpiry(TableMetadata table) {
+        List<Snapshot> ancestors = table.currentSnapshot() == null
+                ? List.of()
+                : ImmutableList.copyOf(
+                        SnapshotUtil.ancestorsOf(table.currentSnapshot().snapshotId(), table::snapshot));
+        return Objects.requireNonNullElse(
+                ancestors.size() < 2
+                        ? null
+                        : ancestors.get(ancestors.size() - 2).manifestListLocation(),
+                table.metadataFileLocation());
+    }
+
+    /** Returns the modification times of the data files of the writes to {@code table} that have no outcome. */
+    private static Map<String, Instant> listOpenWriteFiles(
+            TableMetadata table, Metastore metastore, GarbageRecorder recorder) {
+        FileStorage storage = recorder.storage();
         // An older file is either an orphan or another table's.
         Instant cutoff = Instant.now().minus(RemoveOrphanFiles.MAX_WRITE_DURATION);
-        Set<String> listing = Maps.filterValues(
-                        storage.listAllFiles(IcebergLocations.getDataDirectory(table)), cutoff::isBefore)
-                .keySet();
+        Map<String, Instant> times = Maps.filterValues(
+                Listings.listIfPermitted(storage, IcebergLocations.getDataDirectory(table)), cutoff::isBefore);
+        Set<String> listing = times.keySet();
         Set<String> files = new TreeSet<>(Sets.filter(
                 listing,
                 file -> file.endsWith(".parquet")
@@ -54,8 +131,11 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
         }
         files.removeIf(
                 file -> !openKeys.contains(IcebergLocations.findWriteKey(file).orElseThrow()));
-        return GarbageRecorder.describeKeptFiles(
-                files,
-                "this catalog knows no outcome of their write. If that is running, or has failed and can be resumed, kill_query ends it");
+        // The writes from before a registration have their outcomes in another catalog.
+        Multimaps.index(files, IcebergLocations::getParent).asMap().values().stream()
+                .filter(write -> ProtectedFiles.containsAny(
+                        storage, recorder.store().getWarehouse().root(), table, List.copyOf(write)))
+                .forEach(write -> write.forEach(files::remove));
+        return Maps.toMap(files, file -> requireNonNull(times.get(file)));
     }
 }

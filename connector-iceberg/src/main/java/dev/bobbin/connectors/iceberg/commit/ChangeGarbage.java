@@ -25,7 +25,6 @@ import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
 import dev.bobbin.connectors.iceberg.metastore.Update;
 import dev.bobbin.core.error.BobbinException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -143,7 +142,7 @@ public final class ChangeGarbage {
             return List.of();
         }
         return switch (change) {
-            case PurgeGarbage purge -> purgeGarbage(purge);
+            case PurgeGarbage purge -> purge.deleteGarbage(collector, calls, metastore.get(), recorder);
             case RemoveOrphanFiles removal ->
                 addClaimWarning(
                         calls.call("find orphan files", () -> removal.recordGarbage(key, metastore.get(), recorder)));
@@ -162,17 +161,6 @@ public final class ChangeGarbage {
         };
     }
 
-    private List<String> purgeGarbage(PurgeGarbage purge) {
-        List<String> warnings = new ArrayList<>(collector.purgeGarbage(purge.purge()));
-        try {
-            warnings.addAll(calls.call(
-                    "find uncommitted writes", () -> purge.describeOpenWrites(metastore.get(), recorder.storage())));
-        } catch (BobbinException e) {
-            warnings.add("The files of uncommitted writes may stay: " + e.getMessage());
-        }
-        return warnings;
-    }
-
     /** Returns whether an attempt of {@code change} writes records or lists before its swap. */
     private static boolean hasProtection(CatalogChange change) {
         return (change instanceof MoveRelation move && move.newName() == null)
@@ -186,7 +174,7 @@ public final class ChangeGarbage {
         if (change instanceof UndropTable undrop) {
             new DroppedTables(recorder).finishUndrop(key, undrop.table());
         } else if (!listImportedFiles(change).isEmpty()) {
-            collector.releaseImportedFiles(key);
+            collector.releaseImportedFiles(key, listImportedFiles(change));
         }
     }
 
@@ -194,7 +182,7 @@ public final class ChangeGarbage {
     private void discardProtection(String key, CatalogChange change) {
         recorder.discardChange(key);
         if (!listImportedFiles(change).isEmpty()) {
-            collector.releaseImportedFiles(key);
+            collector.releaseImportedFiles(key, listImportedFiles(change));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.deletion;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
@@ -155,7 +156,7 @@ public record DroppedTables(GarbageRecorder garbage) {
      *
      * @param otherStores those of the cluster's other catalogs
      */
-    void protectFiles(String key, DroppedTable table, Supplier<List<GarbageStore>> otherStores) {
+    void protectFiles(String key, DroppedTable table, List<GarbageStore> otherStores) {
         GarbageStore store = garbage.store();
         Entry entry = listDrops()
                 .filter(candidate -> candidate.location().equals(table.recordLocation()))
@@ -173,13 +174,19 @@ public record DroppedTables(GarbageRecorder garbage) {
                 drop.metadataLocation(),
                 table.isDroppedVersion() ? List.of(entry.location()) : List.of()));
         store.cancelPasses();
-        for (GarbageStore other : otherStores.get()) {
-            try {
-                other.cancelPasses();
-            } catch (BobbinException e) {
-                // Within the retention, a pass also notices the undrop by its record or its tombstone.
-                if (entry.isDue(now) && !StorageErrors.isAccessDenied(e)) {
-                    throw e;
+        // Within the retention, another catalog's pass notices the undrop by its record or its tombstone.
+        if (!otherStores.isEmpty()
+                && entry.isDue(store.getClock().readWallMillis() + GarbageStore.MAX_CLOCK_SKEW.toMillis())) {
+            FileIO io = new StorageFileIo(garbage.storage());
+            List<String> files = List.copyOf(
+                    TableFiles.list(readMetadata(io, entry), io, true).getNormalizedLocations());
+            for (GarbageStore other : Iterables.skip(new ImportConflicts(files).selectStores(store, otherStores), 1)) {
+                try {
+                    other.cancelPasses();
+                } catch (BobbinException e) {
+                    if (!StorageErrors.isAccessDenied(e)) {
+                        throw e;
+                    }
                 }
             }
         }

@@ -135,6 +135,12 @@ public final class GarbageStore {
         return clock;
     }
 
+    /** Returns the store that this catalog would have with the location {@code root}. */
+    GarbageStore withRoot(String root) {
+        return new GarbageStore(
+                storage, new Warehouse(warehouse.keyName(), root, warehouse.holdsAllTables()), catalogName, clock);
+    }
+
     Duration getRetention() {
         return clock.getRetention();
     }
@@ -300,7 +306,7 @@ public final class GarbageStore {
     }
 
     /** Lists the catalog's directory, and those that {@link RecordLinks} lead to. */
-    private Map<String, Instant> listFiles() {
+    Map<String, Instant> listFiles() {
         Map<String, Instant> files = new TreeMap<>();
         Set<String> visited = new HashSet<>();
         Queue<String> directories = new ArrayDeque<>(warehouse.root() == null ? List.of() : List.of(getDirectory()));
@@ -364,7 +370,7 @@ public final class GarbageStore {
         return MetadataFiles.readIfValid(() -> LedgerFormat.decode(readText(location), GarbageRecord.class, location));
     }
 
-    private String readText(String location) {
+    String readText(String location) {
         try (InputStream input = new FileStream(storage.openFile(storage.describeFile(location)))) {
             return new String(input.readAllBytes(), UTF_8);
         } catch (IOException e) {

@@ -1,9 +1,10 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
@@ -21,6 +22,7 @@ import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.GarbageCollector;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -98,6 +100,9 @@ public final class IcebergCollector implements GarbageCollector {
     /** Keeps a purge from failing on files that this process is deleting. Safety does not depend on it. */
     private final Lock batchLock = new ReentrantLock(true);
 
+    private volatile boolean hasLinkedOuterRecords;
+    private volatile boolean hasLinkedAllRecords;
+
     public IcebergCollector(
             CatalogCalls calls, Supplier<Metastore> metastore, GarbageRecorder recorder, OtherCatalogs otherCatalogs) {
         this.calls = calls;
@@ -123,6 +128,7 @@ public final class IcebergCollector implements GarbageCollector {
 
     @Override
     public List<PendingGarbage> listGarbage() {
+        linkOuterRecords();
         long wallMillis = store.getClock().readWallMillis();
         long epochMillis = store.getClock().readEpochMillis();
         List<Entry> entries = store.listEntries();
@@ -150,6 +156,7 @@ public final class IcebergCollector implements GarbageCollector {
 
     @Override
     public void collectGarbage() {
+        linkOuterRecords();
         GarbageStore.Listing listing = records.completeRecords();
         deferrals.keySet().retainAll(listing.files().keySet());
         List<Entry> due = records.selectDue(listing, store.getClock().readEpochMillis()).stream()
@@ -170,6 +177,7 @@ public final class IcebergCollector implements GarbageCollector {
      * @param isWritable tests the other names of a table that has left {@code name} by a rename
      */
     public Purge planPurge(QualifiedName name, Predicate<QualifiedName> isWritable) {
+        Optional<Entry> unlinked = findUnlinkedRecord(name);
         GarbageStore.Listing listing = records.completeRecords(name);
         List<Entry> entries = listing.entries().stream()
                 .filter(entry -> entry.header().cause().isGarbage())
@@ -195,6 +203,9 @@ public final class IcebergCollector implements GarbageCollector {
                                 && !header.name().equals(name)))
                 .findFirst()
                 .map(IcebergCollector::describeInvalidRecord)
+                .or(() -> unlinked.map(entry ->
+                        "its record %s is in an earlier location or that of a copy's original, which this cluster has not claimed"
+                                .formatted(entry.location())))
                 .orElse(null);
         for (Entry entry : entries) {
             GarbageRecord header = entry.header();
@@ -239,8 +250,21 @@ public final class IcebergCollector implements GarbageCollector {
                 "Garbage of %s stays, because %s".formatted(purge.name(), reason.orElse(purge.omissionReason())));
     }
 
+    /** Returns the times of the drops of tables in {@code purge}, by the location of the last metadata file. */
+    public Map<String, Instant> listDrops(Purge purge) {
+        return store.listEntries().stream()
+                .filter(entry -> purge.recordLocations().contains(entry.location()))
+                .map(Entry::header)
+                .filter(header -> header.cause() == Cause.DROP_TABLE)
+                .collect(Collectors.toMap(
+                        header -> requireNonNull(header.metadataLocation()),
+                        header -> Instant.ofEpochMilli(header.epochMillis()),
+                        Comparators::max));
+    }
+
     /** Returns the table that was last dropped as {@code name}. */
     public DroppedTables.DroppedTable getLastDrop(QualifiedName name) {
+        linkOuterRecords();
         return calls.call(
                 "find the dropped table " + name,
                 () -> new DroppedTables(recorder).getLastDrop(metastore.get(), records.completeRecords(name), name));
@@ -248,11 +272,7 @@ public final class IcebergCollector implements GarbageCollector {
 
     /** Precedes the commit of an undrop. It throws if the deletion of the table has begun. */
     public void protectDroppedTable(String key, DroppedTables.DroppedTable table) {
-        new DroppedTables(recorder)
-                .protectFiles(
-                        key,
-                        table,
-                        () -> Lists.transform(otherCatalogs.collectors().get(), catalog -> catalog.store));
+        new DroppedTables(recorder).protectFiles(key, table, listOtherStores());
     }
 
     /**
@@ -262,13 +282,22 @@ public final class IcebergCollector implements GarbageCollector {
      * @param directory that of the change
      */
     public void protectImportedFiles(String key, QualifiedName table, String directory, List<String> files) {
-        List<IcebergCollector> catalogs = listCatalogsWithRecords();
-        if (catalogs.isEmpty()) {
-            return;
-        }
-        catalogs.getFirst().recorder.recordImport(key, table, directory, files);
         ImportConflicts conflicts = new ImportConflicts(files);
-        catalogs.forEach(catalog -> conflicts.excludeDeletions(catalog.store));
+        findRecordingCatalog(conflicts).ifPresent(catalog -> {
+            catalog.recorder.recordImport(key, table, directory, files);
+            conflicts.selectStores(catalog.store, catalog.listOtherStores()).forEach(conflicts::excludeDeletions);
+        });
+    }
+
+    /** Returns the catalog that takes the record of an import: this one, or without a location another, preferably the one with the files. */
+    private Optional<IcebergCollector> findRecordingCatalog(ImportConflicts conflicts) {
+        List<IcebergCollector> catalogs = listAllCatalogs().stream()
+                .filter(catalog -> catalog.store.getWarehouse().root() != null)
+                .toList();
+        return catalogs.stream()
+                .filter(catalog -> catalog == this || conflicts.hasFiles(catalog.store))
+                .findFirst()
+                .or(() -> catalogs.stream().findFirst());
     }
 
     /** Precedes the commit of a registration. It throws if any catalog has begun to delete the table's files. */
@@ -278,7 +307,7 @@ public final class IcebergCollector implements GarbageCollector {
         ImportConflicts conflicts = new ImportConflicts(
                 List.copyOf(TableFiles.list(MetadataFiles.readMetadata(io, registration.metadataLocation()), io, true)
                         .getNormalizedLocations()));
-        listCatalogsWithRecords().forEach(catalog -> conflicts.excludeDeletions(catalog.store));
+        conflicts.selectStores(store, listOtherStores()).forEach(conflicts::excludeDeletions);
         // A deletion that has ended has removed the table's last metadata file.
         if (!store.hasFile(registration.originalLocation())) {
             throw new BobbinException(
@@ -287,30 +316,71 @@ public final class IcebergCollector implements GarbageCollector {
         }
     }
 
-    public void releaseImportedFiles(String key) {
-        listCatalogsWithRecords().stream().findFirst().ifPresent(catalog -> catalog.store.removeRecords(key));
+    public void releaseImportedFiles(String key, List<String> files) {
+        findRecordingCatalog(new ImportConflicts(files)).ifPresent(catalog -> catalog.store.removeRecords(key));
     }
 
-    /** See {@link RecordLinks#linkDirectories}. The tables show the earlier locations that {@code directories} lacks. */
+    /** See {@link RecordLinks#linkDirectories}. The tables and the catalog's history show the earlier locations that {@code directories} lacks. */
     public Set<String> linkEarlierRecords(
             List<String> directories, @Nullable String address, Predicate<String> isOwned) {
         RecordLinks links = new RecordLinks(store);
         Set<String> unownedRoots = new TreeSet<>(links.linkDirectories(directories.stream(), address, isOwned));
         unownedRoots.addAll(links.linkDirectories(
-                listCatalog().stream()
-                        .flatMap(relation -> relation.directories().stream())
+                Stream.concat(
+                                listCatalog().stream()
+                                        .flatMap(relation -> relation.directories().stream())
+                                        // No table's own directory is a catalog's location.
+                                        .map(directory ->
+                                                IcebergLocations.getParent(IcebergLocations.getParent(directory))),
+                                calls
+                                        .callOnce(
+                                                "list its earlier directories",
+                                                () -> metastore.get().listSchemaDirectories())
+                                        .stream())
                         .filter(directory ->
-                                store.getWarehouse().findRelativePath(directory).isEmpty())
-                        // No table's own directory is a catalog's location.
-                        .map(directory -> IcebergLocations.getParent(IcebergLocations.getParent(directory))),
+                                store.getWarehouse().findRelativePath(directory).isEmpty()),
                 address,
                 isOwned));
         return unownedRoots;
     }
 
-    private List<IcebergCollector> listCatalogsWithRecords() {
-        return listAllCatalogs().stream()
-                .filter(catalog -> catalog.store.getWarehouse().root() != null)
+    /** A location inside the earlier one needs no claim, so no command has linked the two. */
+    private void linkOuterRecords() {
+        if (!hasLinkedOuterRecords && mayHaveEarlierLocation()) {
+            hasLinkedOuterRecords = new RecordLinks(store)
+                    .linkDirectories(Stream.empty(), null, this::isOwned)
+                    .isEmpty();
+        }
+    }
+
+    /** Links the earlier locations that this cluster has claimed, and returns a record of {@code name} in any other. */
+    private Optional<Entry> findUnlinkedRecord(QualifiedName name) {
+        if (hasLinkedAllRecords
+                || !mayHaveEarlierLocation()
+                || !isOwned(store.getWarehouse().getRoot())) {
+            return Optional.empty();
+        }
+        Set<String> unownedRoots = linkEarlierRecords(List.of(), null, this::isOwned);
+        hasLinkedAllRecords = unownedRoots.isEmpty();
+        return unownedRoots.stream()
+                .flatMap(root -> store.withRoot(root).listEntries().stream())
+                .filter(entry -> entry.header().cause().isGarbage()
+                        && entry.header().name().equals(name))
+                .findFirst();
+    }
+
+    private boolean mayHaveEarlierLocation() {
+        return store.getWarehouse().root() != null && !store.getWarehouse().holdsAllTables();
+    }
+
+    private boolean isOwned(String directory) {
+        return claims.findMissingClaim(directory, Map.of()).isEmpty();
+    }
+
+    private List<GarbageStore> listOtherStores() {
+        return otherCatalogs.collectors().get().stream()
+                .map(catalog -> catalog.store)
+                .filter(other -> other.getWarehouse().root() != null)
                 .toList();
     }
 
@@ -409,6 +479,10 @@ public final class IcebergCollector implements GarbageCollector {
                                 storage, directory -> checkClaimed(entry, directory, databaseId))::planDeletion)
                         .orElse(DeletionPlan.EMPTY);
                 checkClaimed(entry, plan, databaseId);
+                List<String> outerDirectories = listOuterDirectories(entry, plan);
+                if (!outerDirectories.isEmpty()) {
+                    listOtherStores().forEach(other -> new DeletionNotices(other).addNotice(entry, outerDirectories));
+                }
                 plans.put(entry, plan);
                 fileCount += 1 + plan.streamFiles().count();
             } catch (RuntimeException e) {
@@ -416,6 +490,16 @@ public final class IcebergCollector implements GarbageCollector {
             }
         }
         return plans;
+    }
+
+    /** Returns directories that cover the files of {@code plan} outside the catalog's location. */
+    private List<String> listOuterDirectories(Entry entry, DeletionPlan plan) {
+        RealLocations realLocations = new RealLocations();
+        List<String> files = plan.streamFiles()
+                .filter(file ->
+                        !realLocations.isBelow(file, store.getWarehouse().getRoot()))
+                .toList();
+        return files.isEmpty() ? List.of() : entry.header().layout().listClaimedDirectories(files.stream());
     }
 
     private void checkNoVersionIsUnknown(UnknownVersions versions, Entry entry, DeletionPlan plan) {
@@ -521,6 +605,9 @@ public final class IcebergCollector implements GarbageCollector {
                     }
                     store.removeRecord(entry.location());
                     references.removeRecord(entry.location());
+                    if (!listOuterDirectories(entry, plan).isEmpty()) {
+                        listOtherStores().forEach(other -> new DeletionNotices(other).removeNotice(entry));
+                    }
                 } catch (RuntimeException e) {
                     report.failures().put(entry, e);
                 }

@@ -7,6 +7,7 @@ import dev.bobbin.filesystem.StorageErrors;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Finds the garbage that includes files which a statement is about to add to a table, or to register. */
 final class ImportConflicts {
@@ -20,19 +21,34 @@ final class ImportConflicts {
     }
 
     /**
-     * Follows the statement's record or lists. It cancels the passes that may have missed those, and throws if a deletion has begun. The
-     * failure of a catalog's storage stops only the statements whose files are in its location.
+     * Returns {@code own}, and those of {@code others} whose collector may delete the files. It follows the statement's record or lists, and
+     * calls no storage of the others, whose outage must not delay the statement.
+     *
+     * @param own has the statement's record or lists
      */
+    List<GarbageStore> selectStores(GarbageStore own, List<GarbageStore> others) {
+        boolean hasNotice = !others.isEmpty() && new DeletionNotices(own).hasDirectory(this::overlaps);
+        return Stream.concat(Stream.of(own), others.stream().filter(store -> hasNotice || hasFiles(store)))
+                .toList();
+    }
+
+    boolean hasFiles(GarbageStore store) {
+        return store.streamRoots().anyMatch(this::overlaps);
+    }
+
+    private boolean overlaps(String other) {
+        return directories.stream().anyMatch(directory -> realLocations.overlaps(other, directory));
+    }
+
+    /** Cancels the passes that may have missed the statement's record or lists, and throws if a deletion has begun. */
     void excludeDeletions(GarbageStore store) {
         try {
             if (listCandidates(store).isEmpty()) {
                 return;
             }
         } catch (BobbinException e) {
-            String root = store.getWarehouse().getRoot();
             // A cluster that may not list the records deletes none of their files.
-            if (StorageErrors.isAccessDenied(e)
-                    || directories.stream().noneMatch(directory -> realLocations.overlaps(root, directory))) {
+            if (StorageErrors.isAccessDenied(e)) {
                 return;
             }
             throw e;
@@ -56,9 +72,7 @@ final class ImportConflicts {
     private List<GarbageStore.Entry> listCandidates(GarbageStore store) {
         return store.listEntries().stream()
                 .filter(entry -> entry.header().cause().isGarbage()
-                        && entry.header().layout().directories().stream()
-                                .anyMatch(own -> directories.stream()
-                                        .anyMatch(directory -> realLocations.overlaps(own, directory))))
+                        && entry.header().layout().directories().stream().anyMatch(this::overlaps))
                 .toList();
     }
 }

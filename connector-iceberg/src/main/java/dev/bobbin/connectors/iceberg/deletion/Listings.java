@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Lists directories for a cluster whose credentials may cover only some of them. */
-final class Listings {
+public final class Listings {
     private Listings() {}
 
     /** Like {@link FileStorage#listAllFiles}, but returns no files if the access is denied. */
-    static Map<String, Instant> listIfPermitted(FileStorage storage, String directory) {
+    public static Map<String, Instant> listIfPermitted(FileStorage storage, String directory) {
         return listIfPermitted(storage, directory, _ -> {});
     }
 

@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -188,6 +189,19 @@ public final class JdbcPointerStore implements PointerStore, AutoCloseable {
                 .map(row ->
                         LedgerFormat.decode(row.getFirst(), ChangeOutcome.class, "Row %s of %s".formatted(key, LEDGER)))
                 .findFirst();
+    }
+
+    @Override
+    public List<String> listDroppedLocations() {
+        createLedger();
+        return database.queryRows("SELECT outcome FROM bobbin_commits WHERE outcome LIKE '%.metadata.json%'").stream()
+                .flatMap(row ->
+                        MetadataFiles.readIfValid(
+                                () -> LedgerFormat.decode(row.getFirst(), ChangeOutcome.class, LEDGER))
+                                .stream())
+                .map(ChangeOutcome::droppedMetadataLocation)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** The first write creates the ledger, so that a reader needs no right to create tables. */

@@ -3,7 +3,9 @@ package dev.bobbin.connectors.iceberg.metastore;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
@@ -59,6 +61,13 @@ public interface Metastore {
     /** Returns the parent directory of the schema's new tables, if the schema has one. */
     default Optional<String> findSchemaLocation(String schema) {
         return Optional.empty();
+    }
+
+    /** Returns the directories in which the catalog's schemas have tables, or had some that are dropped, as far as it knows them. */
+    default Set<String> listSchemaDirectories() {
+        return listSchemas().stream()
+                .flatMap(schema -> findSchemaLocation(schema).stream())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the directory of a new table. */

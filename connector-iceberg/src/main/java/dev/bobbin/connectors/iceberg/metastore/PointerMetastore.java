@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -162,6 +163,14 @@ public final class PointerMetastore implements Metastore {
     public Optional<String> findSchemaLocation(String schema) {
         return store.findSchemaLocation(schema)
                 .filter(location -> warehouse.findRelativePath(location).isPresent());
+    }
+
+    /** A metadata file is at {@code SCHEMA/TABLE/metadata/FILE}. */
+    @Override
+    public Set<String> listSchemaDirectories() {
+        return store.listDroppedLocations().stream()
+                .map(file -> IcebergLocations.getParent(IcebergLocations.getParent(IcebergLocations.getParent(file))))
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -79,6 +79,11 @@ public interface PointerStore {
 
     Optional<ChangeOutcome> findOutcome(String key);
 
+    /** Returns the metadata files of the ledger's drops, if the catalog's location can change. */
+    default List<String> listDroppedLocations() {
+        return List.of();
+    }
+
     /**
      * Applies {@code mutation} and records {@code outcome}, atomically and durably. It returns false and changes nothing if
      * {@code key} has an outcome or the mutation's requirement does not hold.

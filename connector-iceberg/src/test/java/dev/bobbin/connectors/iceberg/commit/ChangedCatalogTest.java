@@ -10,8 +10,8 @@ import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.SaveMode;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,14 +88,18 @@ class ChangedCatalogTest extends CatalogFixture {
         assertThat(linkRecords("lake", isOwned)).hasSize(isOwned ? 0 : 1);
 
         assertThat(later.listGarbage()).hasSize(isOwned ? 1 : 0);
-        later.purgeGarbage("t");
+        if (isOwned) {
+            later.purgeGarbage("t");
+        } else {
+            Lakehouse.claimDirectory("other-1", warehouse);
+            assertRejected(() -> later.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        }
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(isOwned ? 1 : 5);
         assertThat(Lakehouse.listFiles(warehouse, ".garbage")).hasSize(isOwned ? 0 : 2);
     }
 
     /** The new location is inside the claimed one, so no claim links the two. */
     @Test
-    @ExpectedFailure("changed-location-unprotects-registered-files")
     void aLocationThatNeedsNoClaimFindsTheEarlierRecords() throws IOException {
         lake.execute(lake.prepareDrop("t"));
         properties.put(
@@ -103,6 +107,16 @@ class ChangedCatalogTest extends CatalogFixture {
 
         assertThat(Lakehouse.connectCluster(Lakehouse.OWNER, properties).listGarbage())
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"warehouse/later", "later"})
+    void aPurgeDeletesTheGarbageOfAnEarlierLocation(String location) throws IOException {
+        lake.execute(lake.prepareDrop("t"));
+
+        connectToLocation(location).purgeGarbage("t");
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
     @Test

@@ -3,25 +3,31 @@ package dev.bobbin.connectors.iceberg.commit;
 import static dev.bobbin.connectors.iceberg.Lakehouse.LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.io.MoreFiles;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.RestCatalogServer;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.SaveMode;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpStatus;
 import org.junit.jupiter.api.Test;
@@ -261,17 +267,85 @@ class IncompleteEvidenceTest extends CatalogFixture {
         assertThat(peer.readRows("importer")).hasSize(2);
     }
 
+    /** The import runs during the pass, whose deletion the test marks as begun. */
+    @Test
+    void anImportConflictsWithADeletionOutsideTheLocationOfItsCatalog() throws IOException {
+        createImporter(true);
+        peer.execute(peer.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        Path file = Lakehouse.listFiles(root.resolve("peer"), ".parquet").getFirst();
+
+        Path records = Files.createDirectory(root.resolve("records"));
+        peerProperties.put("location", records.toString());
+        properties.put("iceberg.add-files-procedure.enabled", "true");
+        Lakehouse.claimDirectory(Lakehouse.OWNER, records);
+        connectCatalogs();
+        lake.execute(lake.prepareCreate("flat", Lakehouse.defineTable(COLUMNS), SaveMode.FAIL, List.of()));
+        peer.execute(peer.prepareDrop("u"));
+        Lakehouse.claimDirectory(Lakehouse.OWNER, root.resolve("peer"));
+        Write addition =
+                lake.prepareCall("add_files", "flat", Map.of("location", file.toString(), "format", "PARQUET"));
+        CommitFence importOnce = pauseOnce(() -> {
+            new StorageFileIo(new LocalStorage())
+                    .createEmptyFile(peer.listGarbage().getFirst().recordLocation() + ".deleting");
+            assertThat(lake.commit(addition, LEADER)).asString().contains("whose deletion has begun");
+        });
+        Write purge = peer.preparePurge("u");
+        List<Throwable> failures = new CopyOnWriteArrayList<>();
+        server.interceptReads(path -> {
+            if (path.endsWith("/namespaces")) {
+                failures.add(catchThrowable(importOnce::checkLeadership));
+            }
+            return 0;
+        });
+
+        peer.commit(purge, LEADER);
+
+        assertThat(failures).isNotEmpty().containsOnlyNulls();
+        assertThat(file).doesNotExist();
+        assertThat(Lakehouse.listFiles(warehouse, ".notice")).isEmpty();
+    }
+
     /** The write stands for a checkpoint whose cluster was emptied. */
     @Test
-    @ExpectedFailure("erasure-misses-checkpoint-files")
-    void anErasureDeletesTheFilesOfAWriteThatNoClusterKnows() throws IOException {
-        var _ = first.prepareInsert("t", createRows(4, 5));
+    void anErasureFailsWhileTheFilesOfAnEarlierWriteStay() throws IOException {
+        String key = first.prepareInsert("t", createRows(4, 5)).handle().idempotencyKey();
+        Path directory = Path.of(IcebergLocations.getWriteDirectory(getMetadata("t"), key));
+        setOlderTime(directory);
         first.execute(first.prepareDelete("t", Expression.TRUE));
         first.execute(prepareFullExpiry("t"));
 
-        first.purgeGarbage("t");
+        assertRejected(() -> first.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        assertThatThrownBy(() -> first.purgeGarbage("t")).hasMessageContaining(directory.toString());
+        MoreFiles.deleteRecursively(directory);
 
+        assertThat(first.purgeGarbage("t")).isEmpty();
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void thePurgeOfADroppedTableFailsWhileTheFilesOfAnEarlierWriteStay() throws IOException {
+        String location = warehouse.resolve("s/named").toString();
+        first.execute(first.prepareCreate(
+                "u",
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of(), null, location),
+                SaveMode.FAIL,
+                createRows(0, 1)));
+        Write insert = first.prepareInsert("u", createRows(4, 5));
+        setOlderTime(Path.of(location));
+        first.commit(first.prepareDrop("u"), LEADER);
+
+        assertRejected(() -> first.purgeGarbage("u"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        first.catalog().cleanUp(insert.handle(), List.of(), false);
+
+        first.purgeGarbage("u");
+        assertThat(Lakehouse.listFiles(Path.of(location), ".parquet")).isEmpty();
+    }
+
+    /** Modification times are too coarse to order the steps of a test. */
+    private static void setOlderTime(Path directory) throws IOException {
+        for (Path file : Lakehouse.listFiles(directory, ".parquet")) {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(10)));
+        }
     }
 
     private void assertPurgeWaits(String expectedReason) {
