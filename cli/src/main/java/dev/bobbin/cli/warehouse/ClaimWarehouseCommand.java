@@ -91,6 +91,7 @@ public final class ClaimWarehouseCommand implements Callable<Integer> {
             System.out.printf(
                     "%s is claimed by %s.%n", location, String.join(", ", new TreeSet<>(claims.listOwners(location))));
         });
+        IcebergConnector.removeReceipts(configuration, catalog);
         IcebergConnector.linkEarlierRecords(
                         configuration,
                         catalog,

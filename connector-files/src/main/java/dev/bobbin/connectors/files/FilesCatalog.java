@@ -113,19 +113,26 @@ public class FilesCatalog implements DirectoryCatalog {
         for (String schema : Iterables.filter(listSchemaDirectories(), name -> !FileStorage.isHidden(name))) {
             for (String table : storage.listDirectories(root + "/" + schema)) {
                 String directory = root + "/" + schema + "/" + table;
-                if (FileStorage.isHidden(table) || TransactionalFormats.isMarkerDirectory(table)) {
+                if (FileStorage.isHidden(table) || hasMarkerFiles(root + "/" + schema, table)) {
                     continue;
                 }
                 for (String used : LinkedDirectories.listDirectories(directory)) {
                     if (includesDirectory.test(used)
                             && storage.listDirectories(directory).stream()
-                                    .noneMatch(TransactionalFormats::isMarkerDirectory)) {
+                                    .noneMatch(child -> hasMarkerFiles(directory, child))) {
                         tables.put(used, (schema + "." + table).toLowerCase(Locale.ROOT));
                     }
                 }
             }
         }
         return tables;
+    }
+
+    /** No query reads a table that has such a directory, or is one. Its name alone proves nothing. */
+    private boolean hasMarkerFiles(String parent, String name) {
+        return TransactionalFormats.isMarkerDirectory(name)
+                && storage.listAllFiles(parent + "/" + name).keySet().stream()
+                        .anyMatch(file -> TransactionalFormats.isMarker(file.substring(file.lastIndexOf('/') + 1)));
     }
 
     @Override

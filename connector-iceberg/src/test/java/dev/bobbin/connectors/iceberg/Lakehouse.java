@@ -133,7 +133,7 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
         }
     }
 
-    private static Configuration toConfiguration(Map<String, String> properties) {
+    public static Configuration toConfiguration(Map<String, String> properties) {
         return Configuration.of(properties.entrySet().stream()
                 .collect(Collectors.toMap(entry -> "catalog.lake." + entry.getKey(), Map.Entry::getValue)));
     }
@@ -204,7 +204,7 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
     }
 
     public Write preparePurge(String table) {
-        return Write.of(catalog.beginPurgeGarbage(createKey(), "s", table, _ -> true));
+        return Write.of(catalog.beginPurgeGarbage(createKey(), "s", table, _ -> true, true));
     }
 
     /** The catalog must allow the extra property. */
@@ -270,12 +270,13 @@ public record Lakehouse(WritableIcebergCatalog catalog) {
         return Scans.readRows(catalog, getTable(table));
     }
 
-    /** It omits claims. */
+    /** It omits claims and commit receipts. */
     public static List<Path> listFiles(Path directory, String suffix) throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
             return paths.filter(
                             path -> Files.isRegularFile(path) && path.toString().endsWith(suffix))
                     .filter(path -> !path.getParent().endsWith(StorageClaims.DIRECTORY_NAME))
+                    .filter(path -> !path.toString().contains("/.receipts/"))
                     .toList();
         }
     }

@@ -5,6 +5,7 @@ import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
@@ -39,6 +40,9 @@ import org.eclipse.jetty.server.Server;
 /** The Iceberg project's REST server on the loopback interface, over a JDBC catalog in SQLite. */
 public final class RestCatalogServer implements AutoCloseable {
     public static final String TOKEN = "rest-token-7f3a";
+
+    /** Like Nessie, the server takes {@code t@main} for {@code t}. */
+    private static final String ALIAS_SUFFIX = "%40main";
 
     private final JdbcCatalog backend;
     private final Server server = new Server(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -165,6 +169,17 @@ public final class RestCatalogServer implements AutoCloseable {
         @Override
         protected void service(HttpServletRequest request, HttpServletResponse response)
                 throws ServletException, IOException {
+            if (request.getRequestURI().endsWith(ALIAS_SUFFIX)) {
+                service(
+                        new HttpServletRequestWrapper(request) {
+                            @Override
+                            public String getRequestURI() {
+                                return super.getRequestURI().replace(ALIAS_SUFFIX, "");
+                            }
+                        },
+                        response);
+                return;
+            }
             String authorization = String.valueOf(request.getHeader("Authorization"));
             if (!authorization.equals("Bearer " + TOKEN)) {
                 response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);

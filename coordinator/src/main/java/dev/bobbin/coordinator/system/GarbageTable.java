@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 public record GarbageTable(Catalogs catalogs, Supplier<AccessRules> rules) {
     static final String NAME = "garbage";
 
-    private record Row(String catalog, GarbageCollector.PendingGarbage garbage) {}
+    private record Row(String catalog, GarbageCollector.PendingGarbage garbage, boolean mayNameOtherTables) {}
 
     private static final SystemTable<Row> TABLE = new SystemTable<Row>(NAME)
             .addText("table_catalog", Row::catalog)
@@ -26,7 +26,11 @@ public record GarbageTable(Catalogs catalogs, Supplier<AccessRules> rules) {
             .addText("cause", row -> row.garbage().cause())
             .addTimestamp("recorded", row -> row.garbage().recordedEpochMillis())
             .addTimestamp("due", row -> row.garbage().dueEpochMillis())
-            .addLongText("wait_reason", row -> row.garbage().waitReason())
+            .addLongText(
+                    "wait_reason",
+                    row -> row.mayNameOtherTables()
+                            ? row.garbage().waitReason()
+                            : row.garbage().publicWaitReason())
             .addText("location", row -> row.garbage().location())
             .addText("record_file", row -> row.garbage().recordLocation());
 
@@ -34,12 +38,13 @@ public record GarbageTable(Catalogs catalogs, Supplier<AccessRules> rules) {
         return TABLE.createTable(filter -> {
             Optional<List<Value>> names = Predicates.findAllowedValues(filter, 0);
             Metadata metadata = new Metadata(catalogs, rules.get(), session);
+            boolean mayNameOtherTables = metadata.canChangeEverything();
             List<String> visibleCatalogs = metadata.listCatalogs();
             return catalogs.getGarbageCollectors().entrySet().stream()
                     .filter(entry -> visibleCatalogs.contains(entry.getKey()))
                     .filter(entry -> names.isEmpty() || names.get().contains(Value.of(entry.getKey())))
-                    .flatMap(entry ->
-                            entry.getValue().listGarbage().stream().map(garbage -> new Row(entry.getKey(), garbage)))
+                    .flatMap(entry -> entry.getValue().listGarbage().stream()
+                            .map(garbage -> new Row(entry.getKey(), garbage, mayNameOtherTables)))
                     .filter(row -> metadata.canReadDirectly(new TableName(
                             row.catalog(), row.garbage().schema(), row.garbage().table())))
                     .toList();

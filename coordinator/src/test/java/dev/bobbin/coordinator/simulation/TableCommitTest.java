@@ -10,7 +10,6 @@ import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
-import dev.bobbin.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -187,9 +186,7 @@ class TableCommitTest {
         assertThat(cluster.catalog.countFiles(client.queryId)).isEqualTo(TASK_COUNT);
     }
 
-    /** The same call of the catalog deletes a dropped table's files. */
     @Test
-    @ExpectedFailure("long-outage-ends-clean-up")
     void cleanUpOutlastsACatalogOutageOfOverAnHour() {
         SimulatedClient client = submitUntil(Phase.ENDED);
         cluster.catalog.outageEndMillis = Long.MAX_VALUE;
@@ -198,6 +195,10 @@ class TableCommitTest {
 
         assertThat(cluster.checker.state.findQuery(client.queryId).filter(Query::needsCleanUp))
                 .isPresent();
+        cluster.catalog.outageEndMillis = 0;
+        cluster.events.runFor(Duration.ofMinutes(75).toMillis());
+        assertThat(cluster.checker.state.findQuery(client.queryId).filter(Query::needsCleanUp))
+                .isEmpty();
     }
 
     private static SimulatedCluster startCluster() {

@@ -291,7 +291,7 @@ public final class Metadata {
         }
     }
 
-    private boolean canChangeEverything() {
+    public boolean canChangeEverything() {
         return catalogs.byName().keySet().stream()
                 .allMatch(catalog -> catalog.equals(SYSTEM_CATALOG) || rules.canChangeAllTables(reader, catalog));
     }

@@ -15,6 +15,7 @@ import dev.bobbin.planner.statement.ChangeTargets.Target;
 import dev.bobbin.planner.syntax.SyntaxTrees;
 import dev.bobbin.spi.write.ClientKey;
 import io.trino.sql.SqlFormatter;
+import io.trino.sql.tree.Call;
 import io.trino.sql.tree.CreateMaterializedView;
 import io.trino.sql.tree.CreateTable;
 import io.trino.sql.tree.CreateTableAsSelect;
@@ -28,6 +29,7 @@ import io.trino.sql.tree.RefreshMaterializedView;
 import io.trino.sql.tree.SaveMode;
 import io.trino.sql.tree.Statement;
 import io.trino.sql.tree.Table;
+import io.trino.sql.tree.TableExecute;
 import io.trino.sql.tree.TruncateTable;
 import io.trino.sql.tree.Update;
 import java.time.ZoneId;
@@ -58,7 +60,7 @@ final class IdempotentWrites {
             Statement statement, AnalysisContext context, Supplier<Optional<PlannedStatement>> planner) {
         Session session = context.getSession();
         String name = SessionProperties.getValue(session, SessionProperties.IDEMPOTENCY_KEY);
-        Write write = name.isEmpty() ? null : findWrite(statement);
+        Write write = name.isEmpty() ? null : findWrite(statement, context);
         if (write == null) {
             return planner.get();
         }
@@ -75,7 +77,9 @@ final class IdempotentWrites {
                         context.getSource().tokens().get(),
                         listSessionNames(statement, session),
                         ZoneId.of(session.timeZone()).normalized().getId())));
-        ClientKey key = write.onlyClears()
+        // A script can call several procedures under the key of its one write.
+        boolean isProcedure = statement instanceof Call || statement instanceof TableExecute;
+        ClientKey key = write.onlyClears() || isProcedure
                 ? new ClientKey(
                         computeDigest(List.of(sessionKey.keyDigest(), sessionKey.statementDigest())),
                         sessionKey.statementDigest(),
@@ -89,7 +93,9 @@ final class IdempotentWrites {
                 .apply(key)
                 .or(() -> write.onlyClears() ? findCommit.apply(sessionKey) : Optional.empty())
                 .map(rowCount -> new PlannedStatement.NoChange(
-                        write.updateType(), !(write.onlyClears() || statement instanceof TruncateTable), rowCount));
+                        write.updateType(),
+                        !(write.onlyClears() || isProcedure || statement instanceof TruncateTable),
+                        rowCount));
         UnaryOperator<PlannedChange> addKey = change -> new PlannedChange(
                 target.catalog().addClientKey(change.handle(), key), change.updateType(), change.countsRows());
         return planUnlessCommitted(planner, earlierResult).map(planned -> switch (planned) {
@@ -148,7 +154,7 @@ final class IdempotentWrites {
         }
     }
 
-    private static @Nullable Write findWrite(Statement statement) {
+    private static @Nullable Write findWrite(Statement statement, AnalysisContext context) {
         return switch (statement) {
             case CreateTableAsSelect create -> new Write(create.getName(), "CREATE TABLE");
             case CreateTable create
@@ -161,7 +167,10 @@ final class IdempotentWrites {
             case Merge merge -> new Write(merge.getTargetTable().getName(), "MERGE");
             case RefreshMaterializedView refresh -> new Write(refresh.getName(), MaterializedViewStatements.REFRESH);
             case TruncateTable truncate -> new Write(truncate.getTableName(), "TRUNCATE TABLE");
-            default -> null;
+            default ->
+                TableProcedures.findChangedTable(statement, context)
+                        .map(table -> new Write(table, statement instanceof Call ? "CALL" : TableProcedures.EXECUTE))
+                        .orElse(null);
         };
     }
 

@@ -25,6 +25,11 @@ record ProcedureAccess(TableResolver resolver, Node call) implements CallerAcces
     }
 
     @Override
+    public boolean canWriteEverything() {
+        return resolver.metadata().canChangeEverything();
+    }
+
+    @Override
     public void checkCanNameLocations() {
         resolver.metadata().checkCanNameLocations();
     }

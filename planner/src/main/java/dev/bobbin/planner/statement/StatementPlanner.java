@@ -139,7 +139,9 @@ public final class StatementPlanner {
             when show.getType() == ShowCreate.Type.FUNCTION -> FunctionStatements.showCreate(show, context);
             case ShowCreate show -> TableDescriptions.showCreate(show, context);
             case ShowStats show -> TableDescriptions.showStats(show, context);
-            case Call call -> Procedures.planCall(call, context);
+            case Call call ->
+                IdempotentWrites.planOnce(call, context, () -> Optional.of(Procedures.planCall(call, context)))
+                        .orElseThrow();
             default ->
                 planChange(statement, context)
                         .orElseThrow(() -> SemanticErrors.createUnsupportedSyntaxError(statement));

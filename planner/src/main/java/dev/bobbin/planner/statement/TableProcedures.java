@@ -18,19 +18,45 @@ import dev.bobbin.spi.write.ProcedureCall;
 import io.trino.sql.tree.Call;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.QualifiedName;
+import io.trino.sql.tree.Statement;
 import io.trino.sql.tree.TableExecute;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
 /** Plans the procedures of connectors: ALTER TABLE EXECUTE, and CALL in a catalog's schema {@code system}. */
 final class TableProcedures {
-    private static final String EXECUTE = "ALTER TABLE EXECUTE";
+    static final String EXECUTE = "ALTER TABLE EXECUTE";
 
     /** These leave the current rows and files as they are. */
     private static final Set<String> MATERIALIZED_VIEW_PROCEDURES = Set.of("expire_snapshots", "remove_orphan_files");
 
+    /** The repetition of any other procedure leaves the rows as they are. */
+    private static final Set<String> ROW_CHANGING_PROCEDURES =
+            Set.of("add_files", "add_files_from_table", "migrate", "rollback_to_snapshot");
+
     private TableProcedures() {}
+
+    /** Returns the table whose rows {@code statement} changes, if it is the call of such a procedure. */
+    static Optional<QualifiedName> findChangedTable(Statement statement, AnalysisContext context) {
+        if (statement instanceof TableExecute execute) {
+            return Optional.of(execute.getTable().getName())
+                    .filter(_ -> ROW_CHANGING_PROCEDURES.contains(
+                            NameAnalyzer.getLowerCaseName(execute.getProcedureName())));
+        }
+        if (!(statement instanceof Call call)
+                || !ROW_CHANGING_PROCEDURES.contains(call.getName().getSuffix())) {
+            return Optional.empty();
+        }
+        TableName name = TableName.resolve(call.getName(), context.getSession(), call);
+        if (!name.schema().equals("system")) {
+            return Optional.empty();
+        }
+        List<String> parameters = getSystemCall(name, call, context).parameters();
+        return Optional.of(
+                getTableName(name, parameters, new ProcedureArguments(call.getArguments(), parameters, call, context)));
+    }
 
     static PlannedStatement planExecute(TableExecute node, AnalysisContext context) {
         ChangeTargets targets = new ChangeTargets(node, context);
@@ -72,18 +98,27 @@ final class TableProcedures {
                 .planAppend(RowChangeAnalyzer.analyzeScan(target.name(), compaction.source(), context));
     }
 
-    static PlannedStatement planCall(TableName name, Call node, AnalysisContext context) {
+    private static Procedure.SystemCall getSystemCall(TableName name, Call node, AnalysisContext context) {
         context.getResolver().checkCatalogExists(name.catalog(), node);
-        Procedure.SystemCall procedure = context.getResolver().metadata().listProcedures(name.catalog()).stream()
+        return context.getResolver().metadata().listProcedures(name.catalog()).stream()
                 .filter(each ->
                         each instanceof Procedure.SystemCall && each.name().equals(name.table()))
                 .map(Procedure.SystemCall.class::cast)
                 .findFirst()
                 .orElseThrow(() -> createError(PROCEDURE_NOT_FOUND, node, "Procedure not registered: %s", name));
-        List<String> parameters = procedure.parameters();
-        ProcedureArguments arguments = new ProcedureArguments(node.getArguments(), parameters, node, context);
-        QualifiedName table = QualifiedName.of(
-                name.catalog(), arguments.getName(parameters.get(0)), arguments.getName(parameters.get(1)));
+    }
+
+    private static QualifiedName getTableName(
+            TableName procedure, List<String> parameters, ProcedureArguments arguments) {
+        return QualifiedName.of(
+                procedure.catalog(), arguments.getName(parameters.get(0)), arguments.getName(parameters.get(1)));
+    }
+
+    static PlannedStatement planCall(TableName name, Call node, AnalysisContext context) {
+        Procedure.SystemCall procedure = getSystemCall(name, node, context);
+        ProcedureArguments arguments =
+                new ProcedureArguments(node.getArguments(), procedure.parameters(), node, context);
+        QualifiedName table = getTableName(name, procedure.parameters(), arguments);
         ChangeTargets targets = new ChangeTargets(node, context);
         Target target = procedure.requiresTable()
                 ? targets.resolveExistingTable(table, "Maintaining")

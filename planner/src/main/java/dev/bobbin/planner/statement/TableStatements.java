@@ -42,6 +42,15 @@ final class TableStatements {
         if (!needsCreating(target, mode, targets)) {
             return new PlannedStatement.NoChange(CREATE_TABLE, false);
         }
+        if (mode == SaveMode.REPLACE) {
+            // The table is loaded before its definition, so that the commit notices every change that the definition
+            // lacks.
+            node.getElements().stream()
+                    .filter(element -> element instanceof LikeClause like
+                            && TableName.resolve(like.getTableName(), context.getSession(), like)
+                                    .equals(target.name()))
+                    .forEach(like -> context.findTable(target.name(), null, like));
+        }
         List<ColumnDefinition> columns = node.getElements().stream()
                 .flatMap(element -> analyzeElement(element, context).stream())
                 .toList();

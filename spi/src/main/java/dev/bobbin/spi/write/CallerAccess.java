@@ -14,6 +14,9 @@ public interface CallerAccess {
     /** Returns whether the user may create, change and drop a table of that name. */
     boolean canWrite(String catalog, String schema, String table);
 
+    /** Returns whether the user may write every table of every catalog. */
+    boolean canWriteEverything();
+
     /** A location can be that of any table's files, so only a user who may write every table of every catalog may name one. */
     void checkCanNameLocations();
 }

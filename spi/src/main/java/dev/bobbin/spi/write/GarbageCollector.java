@@ -12,6 +12,7 @@ public interface GarbageCollector {
      * @param cause the kind of statement
      * @param location that of the table or view
      * @param waitReason why the files will stay, or have stayed, beyond {@code dueEpochMillis}
+     * @param publicWaitReason like {@code waitReason}, without the names and locations of other tables
      * @param recordLocation the file that records the garbage
      */
     record PendingGarbage(
@@ -22,6 +23,7 @@ public interface GarbageCollector {
             long dueEpochMillis,
             String location,
             @Nullable String waitReason,
+            @Nullable String publicWaitReason,
             String recordLocation) {}
 
     /** Returns the garbage that is not deleted yet, the oldest first. */

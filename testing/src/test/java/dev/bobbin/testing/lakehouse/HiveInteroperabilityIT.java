@@ -3,6 +3,7 @@ package dev.bobbin.testing.lakehouse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -305,7 +307,9 @@ class HiveInteroperabilityIT {
 
         // The metastore compares types by position, and would refuse the other writers' commits after this change.
         query("ALTER TABLE writable ADD COLUMN day date");
+        Stopwatch stopwatch = Stopwatch.createStarted();
         assertThatThrownBy(() -> query("ALTER TABLE writable DROP COLUMN name")).hasMessageContaining("incompatible");
+        assertThat(stopwatch.elapsed()).as("a refusal is no outage").isLessThan(Duration.ofMinutes(2));
         assertThat(responses)
                 .map(response -> response.fields().isEmpty())
                 .containsExactly(false, true, true, false, false);

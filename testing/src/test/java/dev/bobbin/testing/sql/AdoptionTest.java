@@ -115,6 +115,8 @@ class AdoptionTest {
             a integer | SELECT 1::bigint AS a | "" | has the type bigint
             a decimal(9, 3) | SELECT 1.5 AS a | "" | has the type decimal(2,1)
             a array(row(b date)) | SELECT [{'b': 1}] AS a | "" | has the type integer
+            a uuid | SELECT 'text'::blob AS a | "" | has the type varbinary
+            a timestamp(6) | SELECT TIMESTAMP_MS '2024-01-01' AS a | "" | in milliseconds
             a integer NOT NULL | SELECT NULL::int AS a | "" | may have a NULL
             a integer, b integer NOT NULL | SELECT 1 AS a | "" | has no value
             a integer | SELECT 1 AS b | "" | none of the table's columns
@@ -127,6 +129,18 @@ class AdoptionTest {
                 "ALTER TABLE t EXECUTE add_files('%s', 'PARQUET')".formatted(writeFiles("a.parquet", rows, options)),
                 "FILE_SCHEMA_MISMATCH",
                 problem);
+    }
+
+    @Test
+    void refusesAPartitionValueThatItWouldTruncate() throws Exception {
+        Path directory = Files.createDirectories(root.resolve("files/s/t/at=2024-01-01 00%3A00%3A00.123456789"));
+        Files.writeString(directory.resolveSibling("_schema.json"), "{\"columns\": {\"at\": \"timestamp(9)\"}}");
+        Files.move(writeFiles("a.parquet", "SELECT 1 AS id", ""), directory.resolve("a.parquet"));
+
+        sql.assertFails("CALL system.migrate('s', 't')", "FILE_SCHEMA_MISMATCH", "partition value");
+        Files.move(directory, directory.resolveSibling("at=2024-01-01 00%3A00%3A00.123456"));
+        sql.execute("CALL system.migrate('s', 't')");
+        sql.assertRows("SELECT id FROM t WHERE at = TIMESTAMP '2024-01-01 00:00:00.123456'", "VALUES 1");
     }
 
     @Test

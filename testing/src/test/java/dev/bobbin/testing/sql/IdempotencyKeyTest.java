@@ -27,13 +27,25 @@ class IdempotencyKeyTest {
     @TempDir
     Path warehouse;
 
+    @TempDir
+    Path files;
+
     private Catalogs catalogs;
     private LocalEngine engine;
 
     @BeforeEach
     void createTables() {
-        Configuration configuration =
-                Configuration.of(Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", warehouse.toString()));
+        Configuration configuration = Configuration.of(Map.of(
+                "catalog.lake.type",
+                "iceberg",
+                "catalog.lake.location",
+                warehouse.toString(),
+                "catalog.files.type",
+                "files",
+                "catalog.files.writable",
+                "true",
+                "catalog.files.location",
+                files.toString()));
         catalogs = CatalogLoader.load(configuration);
         engine = new LocalEngine(catalogs, "lake", "north");
         for (String sql : List.of(
@@ -85,6 +97,34 @@ class IdempotencyKeyTest {
         assertThat(executeWithKey(insert, "north", "UTC")).isEqualTo(REUSED);
         assertThat(executeWithKey("INSERT INTO target VALUES (1, 2)", "north", "UTC"))
                 .isEqualTo(REUSED);
+    }
+
+    @Test
+    void repeatedImportsAndRollbacksTakeEffectOnce() {
+        assertThat(engine.execute("CREATE SCHEMA files.north").errorName()).isNull();
+        assertThat(engine.execute("CREATE TABLE files.north.landed (id) AS VALUES 7")
+                        .errorName())
+                .isNull();
+        Object snapshotId = engine.execute("SELECT snapshot_id FROM \"orders$snapshots\"")
+                .rows()
+                .getFirst()
+                .get(0)
+                .asString();
+        List<String> script = List.of(
+                "CALL system.migrate('north', 'landed', 'files')",
+                "TRUNCATE TABLE target",
+                "ALTER TABLE target EXECUTE add_files_from_table('north', 'landed', NULL, 'files')",
+                "ALTER TABLE orders EXECUTE rollback_to_snapshot(%s)".formatted(snapshotId),
+                "CALL system.rollback_to_snapshot('north', 'orders', %s)".formatted(snapshotId),
+                "INSERT INTO orders VALUES 2");
+
+        for (int run = 0; run < 2; run++) {
+            script.forEach(sql ->
+                    assertThat(executeWithKey(sql, "north", "UTC")).as(sql).isNull());
+            assertThat(engine.execute("TABLE landed UNION ALL TABLE target UNION ALL TABLE orders")
+                            .rows())
+                    .hasSize(4);
+        }
     }
 
     @Test

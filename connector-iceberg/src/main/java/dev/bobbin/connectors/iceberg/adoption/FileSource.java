@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.adoption;
 
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.deletion.RealLocations;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
@@ -154,8 +155,9 @@ public record FileSource(List<Column> columns, List<Column> partitionColumns, Li
         }
         columns.forEach(column -> checkColumn(column, target));
         checkOutsideTable(target);
-        NameMapping mapping = NameMappingParser.fromJson(
-                ImportMappings.ensureMapping(target).property(TableProperties.DEFAULT_NAME_MAPPING, ""));
+        NameMapping mapping =
+                NameMappingParser.fromJson(ImportMappings.ensureMapping(FutureTimes.shiftToPresent(target))
+                        .property(TableProperties.DEFAULT_NAME_MAPPING, ""));
         return files.isEmpty()
                 ? List.of()
                 : ParallelLoader.loadCancellably(

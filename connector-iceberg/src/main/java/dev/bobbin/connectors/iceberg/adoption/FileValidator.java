@@ -8,6 +8,8 @@ import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.scan.TypeChanges;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetField;
@@ -86,7 +88,15 @@ record FileValidator(TableMetadata table, NameMapping mapping, List<Column> sour
                 field.transform().isIdentity() && constants.containsKey(field.sourceId()),
                 "its source is not partitioned by '%s'",
                 field.name());
-        return requireNonNull(constants.get(field.sourceId()));
+        Value value = requireNonNull(constants.get(field.sourceId()));
+        // The upper half of a long timestamp's low word has the picoseconds.
+        checkCondition(
+                !(table.schema().findType(field.sourceId()) instanceof Types.TimestampType
+                        && value instanceof Value.Int128Value words
+                        && words.low() >>> Integer.SIZE != 0),
+                "its partition value of '%s' has more than 6 fraction digits",
+                field.name());
+        return value;
     }
 
     private void checkConstant(Types.NestedField field, Value value) {
@@ -177,15 +187,34 @@ record FileValidator(TableMetadata table, NameMapping mapping, List<Column> sour
                 checkField(map.key(), entry.getFirst(), map.key().header().definitionLevel());
                 checkField(map.value(), entry.getLast(), map.repetition().definitionLevel());
             }
-            default ->
+            default -> {
                 checkCondition(
-                        stored instanceof ParquetField.Primitive
-                                && TypeChanges.hasSameEncoding(stored.getType(), column.type()),
+                        stored instanceof ParquetField.Primitive primitive
+                                && TypeChanges.hasSameEncoding(stored.getType(), column.type())
+                                && (column.type() != SimpleType.UUID
+                                        || stored.getType() != SimpleType.VARBINARY
+                                        || mayHaveUuids(primitive)),
                         "'%s' has the type %s, not %s",
                         name,
                         stored.getType(),
                         column.type());
+                checkCondition(
+                        !(isParquet()
+                                && stored.getType() instanceof TimestampType timestamp
+                                && timestamp.precision() < 6),
+                        "'%s' has timestamps in milliseconds, which other engines would read as microseconds. Copy the rows with INSERT",
+                        name);
+            }
         }
+    }
+
+    /** ORC has no binary type of a fixed length. */
+    private boolean mayHaveUuids(ParquetField.Primitive stored) {
+        return !isParquet() || stored.element().type_length == 2 * Long.BYTES;
+    }
+
+    private boolean isParquet() {
+        return file.footer().rowGroups().getFirst().formatName().equalsIgnoreCase("PARQUET");
     }
 
     @FormatMethod

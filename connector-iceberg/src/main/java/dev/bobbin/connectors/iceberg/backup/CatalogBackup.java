@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.ProtectedFiles;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
@@ -20,12 +21,15 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -99,13 +103,8 @@ public record CatalogBackup(
             // damage.
             if (!earlierProblems.addAll(problems)) {
                 // A list is written before the commit that needs it, so this listing has all those of the checkpoint.
-                Stream.concat(
-                                Stream.ofNullable(warehouse.root()),
-                                results.values().stream().flatMap(result -> result.listRoots().stream()))
-                        .distinct()
-                        .forEach(root ->
-                                copier.copyFiles(new ProtectedFiles(storage, root).listFiles(), keptFiles, _ -> {}));
-                return finishCopy(checkpoint, results, directory, keptFiles);
+                Set<String> listProblems = copyProtectedLists(copier, results.values(), keptFiles);
+                return finishCopy(checkpoint, results, directory, keptFiles, listProblems);
             }
             results.keySet()
                     .retainAll(checkpoint.pointers().stream()
@@ -118,11 +117,40 @@ public record CatalogBackup(
                         .formatted(calls.catalog(), MAX_ROUND_COUNT));
     }
 
+    /** Returns the problems. A denied listing is one only in a location that is known to be or to have been the catalog's. */
+    private Set<String> copyProtectedLists(
+            RelationCopier copier, Collection<RelationCopier.Result> results, Set<Path> keptFiles) {
+        Map<String, Boolean> roots = new TreeMap<>();
+        results.forEach(result ->
+                result.listRoots().forEach((root, isKnown) -> roots.merge(root, isKnown, Boolean::logicalOr)));
+        Optional.ofNullable(warehouse.root()).ifPresent(root -> roots.put(root, true));
+        Set<String> problems = new TreeSet<>();
+        roots.forEach((root, isKnown) -> {
+            List<String> lists = new ProtectedFiles(storage, root).listFiles(denied -> {
+                if (isKnown) {
+                    problems.add("The access to list %s is denied, so the backup lacks its lists of protected files"
+                            .formatted(denied));
+                }
+            });
+            copier.copyFiles(lists, keptFiles, _ -> {});
+            // A rejected registration removes its lists.
+            lists.stream()
+                    .filter(list -> !keptFiles.contains(copier.getCopyPath(list))
+                            && new StorageFileIo(storage).newInputFile(list).exists())
+                    .forEach(list -> problems.add("The list of protected files %s cannot be copied".formatted(list)));
+        });
+        return problems;
+    }
+
     private Summary finishCopy(
-            Checkpoint checkpoint, Map<String, RelationCopier.Result> results, Path directory, Set<Path> keptFiles)
+            Checkpoint checkpoint,
+            Map<String, RelationCopier.Result> results,
+            Path directory,
+            Set<Path> keptFiles,
+            Set<String> listProblems)
             throws IOException {
         Set<Path> files = new HashSet<>();
-        Set<String> problems = new TreeSet<>();
+        Set<String> problems = new TreeSet<>(listProblems);
         for (Pointer pointer : checkpoint.pointers()) {
             RelationCopier.Result result = requireNonNull(results.get(pointer.metadataLocation()));
             files.addAll(result.copies());

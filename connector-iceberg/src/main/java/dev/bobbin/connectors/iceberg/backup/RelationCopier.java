@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +39,10 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
     static final String EXTERNAL_DIRECTORY = "external-files";
 
     /** @param problems each names a file that is missing or damaged, in a text that is the same for every version */
-    record Result(Set<Path> copies, Set<String> problems, Set<String> listRoots) {}
+    record Result(Set<Path> copies, Set<String> problems, Map<String, Boolean> listRoots) {}
 
     Result copyRelation(Pointer pointer) {
-        Result result = new Result(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        Result result = new Result(new HashSet<>(), new HashSet<>(), new HashMap<>());
         String location = pointer.metadataLocation();
         FileIO io = new StorageFileIo(storage);
         warehouse.checkNotCopied(location, io);
@@ -62,7 +63,7 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
         TableFiles files =
                 TableFiles.list(table, io, (_, read) -> findProblem(read).ifPresent(problems::add));
         result.problems().addAll(problems);
-        result.listRoots().addAll(ProtectedFiles.listEarlierRoots(table));
+        result.listRoots().putAll(ProtectedFiles.listEarlierRoots(table));
         Stream.of(files.snapshotFiles(), files.manifests(), files.contentFiles())
                 .forEach(locations -> copyFiles(locations, result.copies(), result.problems()::add));
         // No snapshot needs an earlier metadata file, and other engines may delete it.
@@ -104,7 +105,7 @@ record RelationCopier(FileStorage storage, Warehouse warehouse, Path directory) 
         }
     }
 
-    private Path getCopyPath(String location) {
+    Path getCopyPath(String location) {
         String normalized = IcebergLocations.normalize(location);
         boolean isLocal = normalized.startsWith("/");
         if (!isLocal && !normalized.equals(location.replaceFirst("^s3[an]?://", "s3:/"))) {

@@ -85,7 +85,8 @@ record IcebergProcedures(WritableIcebergCatalog catalog) {
                                 call.key(),
                                 call.schema(),
                                 call.table(),
-                                name -> call.access().canWrite(catalog.calls.catalog(), name.schema(), name.name()))),
+                                name -> call.access().canWrite(catalog.calls.catalog(), name.schema(), name.name()),
+                                call.access().canWriteEverything())),
                 new Procedure.SystemCall(ROLLBACK, List.of("schema", "table", SNAPSHOT_ID), true, this::beginRollback));
     }
 

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.catalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.change.AlterTable;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
@@ -186,7 +187,8 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
         TableMetadata replaced = mode == SaveMode.REPLACE ? source.orElse(existing) : null;
         String location = chooseLocation(key, name, definition, existing);
         boolean ownsLocation = location.endsWith(key);
-        TableMetadata empty = TableDefinitions.createMetadata(definition, replaced, location, ownsLocation);
+        TableMetadata empty = TableDefinitions.createMetadata(
+                definition, replaced == null ? null : FutureTimes.shiftToPresent(replaced), location, ownsLocation);
         String directory = IcebergLocations.getWriteDirectory(empty, key);
         return createPlan(
                 key,
@@ -412,13 +414,14 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
      * @param isWritable whether the user may write another name of this catalog
      */
     public ChangeHandle beginPurgeGarbage(
-            String key, String schema, String table, Predicate<QualifiedName> isWritable) {
+            String key, String schema, String table, Predicate<QualifiedName> isWritable, boolean mayNameOtherTables) {
         QualifiedName name = new QualifiedName(schema, table);
         return createHandle(
                 key,
                 name,
-                new PurgeGarbage(
-                        calls.call("list the garbage of " + name, () -> collector.planPurge(name, isWritable))));
+                new PurgeGarbage(calls.call(
+                        "list the garbage of " + name,
+                        () -> collector.planPurge(name, isWritable, mayNameOtherTables))));
     }
 
     @Override
@@ -530,7 +533,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
     @Override
     public CommitResult commit(ChangeHandle change, List<byte[]> files, CommitFence fence) {
         identity.checkDirectory();
-        Metastore connected = calls.call("connect", metastore);
+        Metastore connected = calls.call("connect", metastore).forCommit();
         ChangePayload payload = decodePayload(change);
         if (payload.change() instanceof StoreDistinctCounts analysis && !files.isEmpty()) {
             return commit(
@@ -669,6 +672,15 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
                                     committed);
                     changeGarbage.finishCleanUp(change.idempotencyKey(), key, step, committed);
                 }));
+        if (committed) {
+            try {
+                calls.run(
+                        "write the receipt of " + change,
+                        () -> changeGarbage.addReceipt(change.idempotencyKey(), payload.change()));
+            } catch (BobbinException e) {
+                LOG.warn("{} has no receipt: {}", change, e.getMessage());
+            }
+        }
     }
 
     private void prepareFileAccess(CatalogChange change) {

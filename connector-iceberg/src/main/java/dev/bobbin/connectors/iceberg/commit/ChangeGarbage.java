@@ -17,6 +17,7 @@ import dev.bobbin.connectors.iceberg.change.RegisterTable;
 import dev.bobbin.connectors.iceberg.change.RemoveOrphanFiles;
 import dev.bobbin.connectors.iceberg.change.SnapshotChange;
 import dev.bobbin.connectors.iceberg.change.UndropTable;
+import dev.bobbin.connectors.iceberg.deletion.CommitReceipts;
 import dev.bobbin.connectors.iceberg.deletion.DroppedTables;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
@@ -52,6 +53,9 @@ public final class ChangeGarbage {
 
     /** A repetition is safe, but costs reads and can bring back a record that a purge has just removed. */
     private final Cache<String, Boolean> recordedKeys =
+            Caffeine.newBuilder().maximumSize(MAX_RECORDED_KEY_COUNT).build();
+
+    private final Cache<String, Boolean> receiptKeys =
             Caffeine.newBuilder().maximumSize(MAX_RECORDED_KEY_COUNT).build();
 
     public ChangeGarbage(
@@ -256,6 +260,29 @@ public final class ChangeGarbage {
         } else {
             releaseProtection(key, change);
         }
+    }
+
+    /** Ends the clean-up of a committed statement. A second call must not replace a later statement's receipt. */
+    public void addReceipt(String key, CatalogChange change) {
+        String root = recorder.store().getWarehouse().root();
+        if (root == null || receiptKeys.getIfPresent(key) != null) {
+            return;
+        }
+        Metastore connected = metastore.get();
+        CommitReceipts.findReceipts(recorder.store(), connected)
+                .filter(_ -> !recorder.claims().listOwners(root).isEmpty())
+                .ifPresent(receipts -> {
+                    if (connected.hasLedger()) {
+                        receipts.addReceipt(key);
+                    } else if (change instanceof SnapshotChange write) {
+                        receipts.addReceipt(write.table().name());
+                    } else if (change instanceof RegisterTable registration) {
+                        receipts.removeReceipts(registration.name());
+                    } else if (change instanceof UndropTable undrop) {
+                        receipts.removeReceipts(undrop.table().name());
+                    }
+                });
+        receiptKeys.put(key, true);
     }
 
     /** The clean-up has given a table its name back, so no request can drop it any more. A registration's lists stay. */

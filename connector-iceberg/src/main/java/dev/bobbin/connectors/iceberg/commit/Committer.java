@@ -61,6 +61,9 @@ public record Committer(
         final DelayedSwapFence delayedSwapFence = new DelayedSwapFence();
         boolean hasUnknownResult;
 
+        /** Whether the catalog has refused the update itself, and not its sender or its time. */
+        boolean isUpdateInvalid;
+
         boolean mayHaveEffect(CommitFence fence) {
             return hasUnknownResult || fence.mayHavePassed();
         }
@@ -69,7 +72,10 @@ public record Committer(
     public ChangeOutcome commit(List<WrittenFile> files, CommitFence fence) {
         SentSwaps swaps = new SentSwaps();
         try {
-            return calls.retry().call(Committer::isRefusal, () -> commitDespiteConflicts(files, fence, swaps));
+            return calls.retry()
+                    .call(
+                            failure -> isRefusal(failure) && !swaps.isUpdateInvalid,
+                            () -> commitDespiteConflicts(files, fence, swaps));
         } catch (BobbinException e) {
             if (isRefusal(e) && metastore.hasLedger()) {
                 return recordRejection(ChangeOutcome.ofRejection(e.getFailure()), fence)
@@ -162,6 +168,7 @@ public record Committer(
             }
             mayBeCommitted = ownEffect != Effect.Status.NOT_APPLIED;
             swaps.hasUnknownResult |= mayBeCommitted;
+            swaps.isUpdateInvalid = result instanceof Swap.Refused(UnsupportedOperationException _);
             checkNotRefused(result);
             return Optional.empty();
         } finally {

@@ -44,7 +44,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -104,24 +103,17 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                 otherCatalogs);
     }
 
-    /** A catalog of type {@code iceberg} is in its location, and only a REST catalog's records depend on its configured name. */
-    Set<String> linkEarlierRecords(List<String> directories, Predicate<String> isOwned) {
-        String type = config.getValue(CatalogConfig.TYPE);
-        if (type.equals("iceberg") || findRoot() == null) {
-            return Set.of();
-        }
-        String address = type.equals("iceberg-rest")
-                ? config.getValue(IcebergConfig.CATALOG_URI) + " "
-                        + config.findValue(IcebergConfig.REST_WAREHOUSE).orElse("")
-                : null;
+    /** A catalog of type {@code iceberg} is in its location. */
+    boolean mayHaveEarlierRecords() {
+        return List.of("iceberg-jdbc", "iceberg-rest").contains(config.getValue(CatalogConfig.TYPE))
+                && findRoot() != null;
+    }
+
+    /** Returns a collector for a command, which deletes no garbage. */
+    IcebergCollector createCollector(OtherCatalogs otherCatalogs) {
         return createCatalog(
-                        RangeCache.NONE,
-                        InstantSource.system(),
-                        new FooterCache(),
-                        ClusterIdentity.NONE,
-                        OtherCatalogs.NONE)
-                .getGarbageCollector()
-                .linkEarlierRecords(directories, address, isOwned);
+                        RangeCache.NONE, InstantSource.system(), new FooterCache(), ClusterIdentity.NONE, otherCatalogs)
+                .getGarbageCollector();
     }
 
     private CatalogOptions getOptions() {
@@ -275,6 +267,9 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
         config.findValue(IcebergConfig.JDBC_PASSWORD).ifPresent(password -> properties.put("jdbc.password", password));
         String registeredName = getRegisteredName();
         return () -> {
+            if (uri.startsWith(SQLITE_PREFIX)) {
+                NativeLibraries.loadSqlite();
+            }
             if (mustExist && !JdbcPointerStore.hasCatalog(registeredName, uri, properties)) {
                 throw new ConfigurationException("The database has no catalog '%s'; check %s and %s"
                         .formatted(

@@ -50,6 +50,7 @@ public final class IcebergConnector implements Connector {
         Map<String, Catalog> catalogs = new TreeMap<>();
         Map<String, IcebergCollector> collectors = new TreeMap<>();
         for (CatalogConfig config : configs) {
+            NativeLibraries.loadCodecs();
             String name = config.name();
             CatalogSettings settings = new CatalogSettings(config, context.getMountChecks());
 
@@ -139,6 +140,14 @@ public final class IcebergConnector implements Connector {
         return new StorageClaims(StorageConfig.createStorage(config), cluster);
     }
 
+    /** Declares that the present state of the catalog {@code name} is the only live one, although it may lack earlier commits. */
+    public static void removeReceipts(Configuration configuration, String name) {
+        CatalogSettings settings = new CatalogSettings(new CatalogConfig(name, configuration), MountChecks.NONE);
+        if (!settings.usesHiveOrGlue()) {
+            settings.createCollector(OtherCatalogs.NONE).removeReceipts();
+        }
+    }
+
     /**
      * Lets the catalog {@code name} find the garbage records that it had under another location or name, in or above {@code directories}
      * and its tables. Returns the locations that have such records, and that are not owned.
@@ -146,6 +155,16 @@ public final class IcebergConnector implements Connector {
     public static Set<String> linkEarlierRecords(
             Configuration configuration, String name, List<String> directories, Predicate<String> isOwned) {
         CatalogSettings settings = new CatalogSettings(new CatalogConfig(name, configuration), MountChecks.NONE);
-        return settings.usesHiveOrGlue() ? Set.of() : settings.linkEarlierRecords(directories, isOwned);
+        if (!settings.mayHaveEarlierRecords()) {
+            return Set.of();
+        }
+        List<IcebergCollector> others = CatalogLoader.findCatalogNames(configuration).stream()
+                .filter(other -> !other.equals(name))
+                .map(other -> new CatalogSettings(new CatalogConfig(other, configuration), MountChecks.NONE))
+                .filter(CatalogSettings::mayHaveEarlierRecords)
+                .map(other -> other.createCollector(OtherCatalogs.NONE))
+                .toList();
+        return settings.createCollector(new OtherCatalogs(() -> others, Map::of))
+                .linkEarlierRecords(directories, isOwned);
     }
 }

@@ -75,6 +75,7 @@ record GarbageRecord(
                 metadataLocation,
                 Set.copyOf(layout.directories()),
                 layout.mayImportFiles(),
-                null);
+                null,
+                0);
     }
 }

@@ -307,8 +307,18 @@ public final class GarbageStore {
 
     /** Lists the catalog's directory, and those that {@link RecordLinks} lead to. */
     Map<String, Instant> listFiles() {
+        return listFiles(new HashSet<>());
+    }
+
+    /** Returns the real paths of the catalog's directory and of the linked ones. */
+    Set<String> listDirectories() {
+        Set<String> directories = new HashSet<>();
+        var _ = listFiles(directories);
+        return directories;
+    }
+
+    private Map<String, Instant> listFiles(Set<String> visited) {
         Map<String, Instant> files = new TreeMap<>();
-        Set<String> visited = new HashSet<>();
         Queue<String> directories = new ArrayDeque<>(warehouse.root() == null ? List.of() : List.of(getDirectory()));
         while (!directories.isEmpty()) {
             String directory = directories.remove();

@@ -35,7 +35,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -69,6 +68,12 @@ public final class IcebergCollector implements GarbageCollector {
 
     private static final int MAX_CANCELED_ROUND_COUNT = 10;
 
+    private static final String COMPARISON_ACTION = "compare its commits with their receipts";
+
+    /** Replaces the cause of a deferral, whose text can have the name or the location of any table. */
+    private static final String HIDDEN_REASON =
+            "the collector could not delete it. A user who may write every table sees the reason in system.runtime.garbage";
+
     private record Deferral(String reason, long retryNanos) {}
 
     /**
@@ -81,11 +86,13 @@ public final class IcebergCollector implements GarbageCollector {
      * The records that a purge deletes. They are fixed when it begins, so that a late repetition affects no later garbage.
      *
      * @param omissionReason why the table may have further garbage; null if it has none
+     * @param mayNameOtherTables whether the user may see the cause of a deferral
      */
     public record Purge(
             QualifiedName name,
             List<String> recordLocations,
-            @Nullable String omissionReason) {}
+            @Nullable String omissionReason,
+            boolean mayNameOtherTables) {}
 
     private final CatalogCalls calls;
     private final Supplier<Metastore> metastore;
@@ -135,22 +142,24 @@ public final class IcebergCollector implements GarbageCollector {
         Optional<String> missingClaim = entries.isEmpty() ? Optional.empty() : findMissingClaim(tryReadDatabaseId());
         return entries.stream()
                 .filter(entry -> entry.header().cause().isGarbage())
-                .map(entry -> new PendingGarbage(
-                        entry.header().name().schema(),
-                        entry.header().name().name(),
-                        entry.header().cause().name().toLowerCase(Locale.ROOT),
-                        entry.header().epochMillis(),
-                        entry.dueEpochMillis(),
-                        entry.header().layout().location(),
-                        missingClaim
-                                .or(() -> Optional.ofNullable(deferrals.get(entry.location()))
-                                        .map(Deferral::reason))
-                                .orElse(
-                                        entry.isDue(wallMillis) && !entry.isDue(epochMillis)
-                                                ? "the clock has jumped ahead by %d s, which counts only after one retention"
-                                                        .formatted((wallMillis - epochMillis) / 1000)
-                                                : null),
-                        entry.location()))
+                .map(entry -> {
+                    Deferral deferral = missingClaim.isEmpty() ? deferrals.get(entry.location()) : null;
+                    String reason = missingClaim.orElse(
+                            entry.isDue(wallMillis) && !entry.isDue(epochMillis)
+                                    ? "the clock has jumped ahead by %d s, which counts only after one retention"
+                                            .formatted((wallMillis - epochMillis) / 1000)
+                                    : null);
+                    return new PendingGarbage(
+                            entry.header().name().schema(),
+                            entry.header().name().name(),
+                            entry.header().cause().name().toLowerCase(Locale.ROOT),
+                            entry.header().epochMillis(),
+                            entry.dueEpochMillis(),
+                            entry.header().layout().location(),
+                            deferral == null ? reason : deferral.reason(),
+                            deferral == null ? reason : HIDDEN_REASON,
+                            entry.location());
+                })
                 .toList();
     }
 
@@ -168,6 +177,9 @@ public final class IcebergCollector implements GarbageCollector {
             var _ = deleteGarbage(due, false);
         }
         store.removeObsoleteFiles(listing);
+        if (due.isEmpty() && !listing.entries().isEmpty()) {
+            findReceipts().ifPresent(receipts -> calls.run(COMPARISON_ACTION, receipts::compareWithLedger));
+        }
     }
 
     /**
@@ -176,7 +188,7 @@ public final class IcebergCollector implements GarbageCollector {
      *
      * @param isWritable tests the other names of a table that has left {@code name} by a rename
      */
-    public Purge planPurge(QualifiedName name, Predicate<QualifiedName> isWritable) {
+    public Purge planPurge(QualifiedName name, Predicate<QualifiedName> isWritable, boolean mayNameOtherTables) {
         Optional<Entry> unlinked = findUnlinkedRecord(name);
         GarbageStore.Listing listing = records.completeRecords(name);
         List<Entry> entries = listing.entries().stream()
@@ -218,7 +230,7 @@ public final class IcebergCollector implements GarbageCollector {
                 omissionReason = "it was recorded under a name that the user may not write";
             }
         }
-        return new Purge(name, locations, omissionReason);
+        return new Purge(name, locations, omissionReason, mayNameOtherTables);
     }
 
     private static String describeInvalidRecord(String location) {
@@ -243,7 +255,9 @@ public final class IcebergCollector implements GarbageCollector {
             if (report.failures().isEmpty() && purge.omissionReason() == null) {
                 return report.warnings();
             }
-            reason = report.failures().values().stream().findFirst().map(IcebergCollector::getReason);
+            reason = report.failures().values().stream()
+                    .findFirst()
+                    .map(failure -> purge.mayNameOtherTables() ? getReason(failure) : HIDDEN_REASON);
         }
         throw new BobbinException(
                 ConnectorErrorCode.PURGE_INCOMPLETE,
@@ -320,36 +334,50 @@ public final class IcebergCollector implements GarbageCollector {
         findRecordingCatalog(new ImportConflicts(files)).ifPresent(catalog -> catalog.store.removeRecords(key));
     }
 
-    /** See {@link RecordLinks#linkDirectories}. The tables and the catalog's history show the earlier locations that {@code directories} lacks. */
-    public Set<String> linkEarlierRecords(
-            List<String> directories, @Nullable String address, Predicate<String> isOwned) {
-        RecordLinks links = new RecordLinks(store);
-        Set<String> unownedRoots = new TreeSet<>(links.linkDirectories(directories.stream(), address, isOwned));
-        unownedRoots.addAll(links.linkDirectories(
-                Stream.concat(
-                                listCatalog().stream()
-                                        .flatMap(relation -> relation.directories().stream())
-                                        // No table's own directory is a catalog's location.
-                                        .map(directory ->
-                                                IcebergLocations.getParent(IcebergLocations.getParent(directory))),
-                                calls
-                                        .callOnce(
-                                                "list its earlier directories",
-                                                () -> metastore.get().listSchemaDirectories())
-                                        .stream())
-                        .filter(directory ->
-                                store.getWarehouse().findRelativePath(directory).isEmpty()),
-                address,
-                isOwned));
-        return unownedRoots;
+    /** Follows a claim of {@code directories}. See {@link RecordLinks#linkDirectories}. */
+    public Set<String> linkEarlierRecords(List<String> directories, Predicate<String> isOwned) {
+        RecordLinks links = createLinks(isOwned);
+        links.markDirectory();
+        return links.linkDirectories(Stream.concat(directories.stream(), streamOuterDirectories()), directories);
+    }
+
+    private RecordLinks createLinks(Predicate<String> isOwned) {
+        return new RecordLinks(
+                store,
+                calls.callOnce("identify its database", () -> metastore.get().findStableId()),
+                listOtherStores(),
+                isOwned);
+    }
+
+    /** Returns the directories outside the catalog's location in which it has or had tables. They show its earlier locations. */
+    private Stream<String> streamOuterDirectories() {
+        return Stream.concat(
+                        listCatalog().stream()
+                                .flatMap(relation -> relation.directories().stream())
+                                // No table's own directory is a catalog's location.
+                                .map(directory -> IcebergLocations.getParent(IcebergLocations.getParent(directory))),
+                        calls
+                                .callOnce(
+                                        "list its earlier directories",
+                                        () -> metastore.get().listSchemaDirectories())
+                                .stream())
+                .filter(directory ->
+                        store.getWarehouse().findRelativePath(directory).isEmpty());
     }
 
     /** A location inside the earlier one needs no claim, so no command has linked the two. */
     private void linkOuterRecords() {
-        if (!hasLinkedOuterRecords && mayHaveEarlierLocation()) {
-            hasLinkedOuterRecords = new RecordLinks(store)
-                    .linkDirectories(Stream.empty(), null, this::isOwned)
-                    .isEmpty();
+        try {
+            if (!hasLinkedOuterRecords
+                    && mayHaveEarlierLocation()
+                    && isOwned(store.getWarehouse().getRoot())) {
+                hasLinkedOuterRecords = createLinks(this::isOwned)
+                        .linkDirectories(Stream.empty(), List.of())
+                        .isEmpty();
+            }
+        } catch (BobbinException e) {
+            // An outage must not fail a report, and the next call looks again.
+            LOG.warn("Cannot look for earlier locations of catalog {}: {}", calls.catalog(), e.getMessage());
         }
     }
 
@@ -360,7 +388,7 @@ public final class IcebergCollector implements GarbageCollector {
                 || !isOwned(store.getWarehouse().getRoot())) {
             return Optional.empty();
         }
-        Set<String> unownedRoots = linkEarlierRecords(List.of(), null, this::isOwned);
+        Set<String> unownedRoots = createLinks(this::isOwned).linkDirectories(streamOuterDirectories(), List.of());
         hasLinkedAllRecords = unownedRoots.isEmpty();
         return unownedRoots.stream()
                 .flatMap(root -> store.withRoot(root).listEntries().stream())
@@ -529,6 +557,15 @@ public final class IcebergCollector implements GarbageCollector {
                         .toList());
     }
 
+    private Optional<CommitReceipts> findReceipts() {
+        return calls.callOnce("identify its database", () -> CommitReceipts.findReceipts(store, metastore.get()));
+    }
+
+    /** Declares that the catalog is the only live one, although it may lack commits. */
+    public void removeReceipts() {
+        findReceipts().ifPresent(CommitReceipts::removeAll);
+    }
+
     private List<RelationSummary> listCatalog() {
         return calls.callOnce("list its tables and views", () -> metastore.get().listRelations());
     }
@@ -659,7 +696,12 @@ public final class IcebergCollector implements GarbageCollector {
             return listRelations(listing, selectRetained(listing, maxEpochMillis), maxEpochMillis);
         };
         List<ListedRelation> relations = new ArrayList<>();
-        listCatalog()
+        findReceipts()
+                .map(receipts -> calls.callOnce(COMPARISON_ACTION, () -> receipts.listIfCurrent(this::listCatalog))
+                        .orElseThrow(() -> new DeferredDeletionException(
+                                "catalog %s lacks a commit that was made at its address, so it may be a copy or have one. If it is the only live one, an operator can run 'bobbin warehouse claim' for it"
+                                        .formatted(calls.catalog()))))
+                .orElseGet(this::listCatalog)
                 .forEach(summary -> relations.add(new ListedRelation(calls.catalog(), summary, null, reload, store)));
         GarbageStore.Listing later = store.listRecords();
         if (later.hasTombstoneAfter(earlier)) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
@@ -15,12 +16,15 @@ import dev.bobbin.filesystem.FileStream;
 import dev.bobbin.filesystem.OutputFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -58,30 +62,44 @@ public record ProtectedFiles(FileStorage storage, String root) {
         storage.deleteEmptyDirectories(directory);
     }
 
-    /** Returns the locations of the lists themselves. */
-    public List<String> listFiles() {
-        return Listings.listIfPermitted(storage, getDirectory()).keySet().stream()
+    /**
+     * Returns the locations of the lists themselves.
+     *
+     * @param onDenial receives their directory if the access to list it is denied
+     */
+    public List<String> listFiles(Consumer<String> onDenial) {
+        return Listings.listIfPermitted(storage, getDirectory(), onDenial).keySet().stream()
                 .filter(location -> location.endsWith(SUFFIX))
                 .toList();
     }
 
-    /** Returns the locations that the catalog of {@code table} may have had when it wrote the table's lists. */
-    public static List<String> listEarlierRoots(TableMetadata table) {
-        return Stream.concat(
-                        Stream.ofNullable(table.properties().get(RegisteredVersions.LIST_ROOT_PROPERTY)),
-                        IcebergLocations.listAncestors(table.location()).stream())
-                .toList();
+    /** Returns the locations that the catalog of {@code table} may have had when it wrote the table's lists, each with whether that is known. */
+    public static Map<String, Boolean> listEarlierRoots(TableMetadata table) {
+        Map<String, Boolean> roots =
+                new TreeMap<>(Maps.toMap(IcebergLocations.listAncestors(table.location()), _ -> false));
+        RegisteredVersions.findListRoot(table).ifPresent(root -> roots.put(root, true));
+        return roots;
     }
 
-    /** Returns whether a list in {@code root}, or in an earlier location of the catalog of {@code table}, has one of {@code locations}. */
+    /** Returns whether a list in {@code root}, or in an earlier location of the catalog of {@code table}, may have one of {@code locations}. */
     public static boolean containsAny(
             FileStorage storage, @Nullable String root, TableMetadata table, List<String> locations) {
         Set<String> normalized = Set.copyOf(Lists.transform(locations, IcebergLocations::normalize));
-        return Stream.concat(Stream.ofNullable(root), listEarlierRoots(table).stream())
-                .distinct()
-                .map(directory -> new ProtectedFiles(storage, directory))
-                .flatMap(lists -> lists.listFiles().stream().flatMap(list -> lists.readList(list).stream()))
-                .anyMatch(file -> normalized.contains(IcebergLocations.normalize(file)));
+        Map<String, Boolean> roots = listEarlierRoots(table);
+        if (root != null) {
+            roots.put(root, true);
+        }
+        for (Map.Entry<String, Boolean> entry : roots.entrySet()) {
+            ProtectedFiles lists = new ProtectedFiles(storage, entry.getKey());
+            List<String> deniedDirectories = new ArrayList<>();
+            if (lists.listFiles(deniedDirectories::add).stream()
+                            .flatMap(list -> lists.readList(list).stream())
+                            .anyMatch(file -> normalized.contains(IcebergLocations.normalize(file)))
+                    || (entry.getValue() && !deniedDirectories.isEmpty())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Passes each protected file and the directory of its list. It throws if a list is unreadable. */

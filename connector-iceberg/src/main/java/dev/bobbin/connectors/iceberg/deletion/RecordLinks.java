@@ -2,70 +2,92 @@ package dev.bobbin.connectors.iceberg.deletion;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
-import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The links from a catalog's directory of garbage records to those that it had under another {@code location} or name. A link is a file
- * with the other directory's location. The claim that such a change needs creates them.
+ * with the other directory's location.
+ *
+ * @param catalogId see {@link Metastore#findStableId}
+ * @param otherStores those of the cluster's other catalogs, whose directories are never linked, since their retentions and rights differ
+ * @param isOwned tests whether the cluster has claimed a location
  */
-public record RecordLinks(GarbageStore store) {
+record RecordLinks(
+        GarbageStore store, Optional<String> catalogId, List<GarbageStore> otherStores, Predicate<String> isOwned) {
     static final String LINK_SUFFIX = ".link";
     private static final String ADDRESS_SUFFIX = ".address";
 
+    /** Lets the catalog recognize its directory under another name, and keeps a copy of the catalog from linking it. */
+    void markDirectory() {
+        catalogId.ifPresent(id -> new StorageFileIo(store.getStorage())
+                .createEmptyFileIfMissing(store.getDirectory() + "/" + id + ADDRESS_SUFFIX));
+    }
+
     /**
-     * Links the catalog's earlier directories in and above {@code directories}, and returns the locations in which it has left one out.
+     * Links the catalog's earlier directories in and above its location and {@code directories}, and returns the unclaimed locations that have one.
      *
-     * @param address identifies a catalog whose directory has its configured name; null for any other
-     * @param isOwned tests whether the cluster has claimed a location, which a test copy of the catalog has not
+     * @param namedRoots the locations that an operator has claimed for this catalog, whose database may have had another ID then
      */
-    public Set<String> linkDirectories(
-            Stream<String> directories, @Nullable String address, Predicate<String> isOwned) {
-        FileStorage storage = store.getStorage();
-        String own = store.getDirectory();
-        String addressFile = address == null ? null : hashText(address) + ADDRESS_SUFFIX;
-        if (addressFile != null) {
-            new StorageFileIo(storage).createEmptyFileIfMissing(own + "/" + addressFile);
-        }
+    Set<String> linkDirectories(Stream<String> directories, List<String> namedRoots) {
         Set<String> roots = new TreeSet<>();
         Stream.concat(Stream.of(store.getWarehouse().getRoot()), directories)
                 .forEach(directory -> roots.addAll(IcebergLocations.listAncestors(directory)));
+        RealLocations realLocations = new RealLocations();
+        Set<String> linked = store.listDirectories();
+        Supplier<Set<String>> foreign = Suppliers.memoize(() -> otherStores.stream()
+                .flatMap(other -> other.listDirectories().stream())
+                .collect(Collectors.toSet()));
         Set<String> unownedRoots = new TreeSet<>();
         for (String root : roots) {
-            String parent = root + "/" + GarbageStore.DIRECTORY_NAME;
-            Set<String> found = Listings.listIfPermitted(storage, parent).keySet().stream()
-                    .filter(file -> IcebergLocations.getFileName(file).equals(addressFile)
-                            || IcebergLocations.getParent(file)
-                                    .equals(parent + "/" + IcebergLocations.getFileName(own)))
-                    .map(IcebergLocations::getParent)
-                    .collect(Collectors.toSet());
-            // A location whose records are all collected may still have lists of protected files.
-            if (!Listings.listIfPermitted(storage, new ProtectedFiles(storage, root).getDirectory())
-                    .isEmpty()) {
-                found.add(parent + "/" + IcebergLocations.getFileName(own));
-            }
-            RealLocations realLocations = new RealLocations();
-            found.removeIf(
-                    directory -> realLocations.resolveDirectory(directory).equals(realLocations.resolveDirectory(own)));
+            Set<String> found = findDirectories(root, namedRoots.contains(root));
+            found.removeIf(directory -> linked.contains(realLocations.resolveDirectory(directory))
+                    || foreign.get().contains(realLocations.resolveDirectory(directory)));
             if (!found.isEmpty() && !isOwned.test(root)) {
                 unownedRoots.add(root);
                 continue;
             }
             for (String directory : found) {
                 // Another cluster may still use the earlier configuration.
-                addLink(own, directory);
-                addLink(directory, own);
+                addLink(directory, store.getDirectory());
+                addLink(store.getDirectory(), directory);
             }
         }
         return unownedRoots;
+    }
+
+    /** Returns the directories of records in {@code root} that have the catalog's ID, or its name and no other ID. */
+    private Set<String> findDirectories(String root, boolean isNamed) {
+        String named = store.withRoot(root).getDirectory();
+        Set<String> files = Listings.listIfPermitted(store.getStorage(), IcebergLocations.getParent(named))
+                .keySet();
+        Set<String> found = files.stream()
+                .filter(file -> catalogId
+                        .filter(id -> file.endsWith("/" + id + ADDRESS_SUFFIX))
+                        .isPresent())
+                .map(IcebergLocations::getParent)
+                .collect(Collectors.toCollection(TreeSet::new));
+        Set<String> namedFiles =
+                Sets.filter(files, file -> IcebergLocations.getParent(file).equals(named));
+        // A location whose records are all collected may still have lists of protected files.
+        String lists = new ProtectedFiles(store.getStorage(), root).getDirectory();
+        if ((!namedFiles.isEmpty() || files.stream().anyMatch(file -> file.startsWith(lists + "/")))
+                && (isNamed || namedFiles.stream().noneMatch(file -> file.endsWith(ADDRESS_SUFFIX)))) {
+            found.add(named);
+        }
+        return found;
     }
 
     private void addLink(String directory, String target) {

@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import com.google.common.collect.Collections2;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
@@ -10,6 +11,7 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.RemoveSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,11 +20,23 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The state that results from replaying a {@link CatalogLog}. */
 public final class DirectoryPointerStore implements PointerStore {
+    private static final String BATCH_KEY_PREFIX = "batch-";
+
+    /**
+     * Entries that take effect together. An entry that changes nothing announces them in its outcome, so that earlier releases can read the
+     * log. Every writer appends the remaining ones before its own.
+     */
+    private record Batch(List<Entry> entries) {}
+
     private final CatalogLog log;
+
+    @GuardedBy("this")
+    private final Queue<Entry> announcedEntries = new ArrayDeque<>();
 
     @GuardedBy("this")
     private final Set<String> schemas = new HashSet<>();
@@ -92,50 +106,65 @@ public final class DirectoryPointerStore implements PointerStore {
     public synchronized boolean apply(String key, ChangeOutcome outcome, Mutation mutation) {
         Entry entry = new Entry(key, outcome, mutation);
         // Another process may take the number for an entry that concerns another table.
-        for (readNewEntries(); isApplicable(entry); readNewEntries()) {
-            if (log.appendEntry(entryCount, lastEntry, entry)) {
-                applyEntry(entry);
+        for (completeBatch(); isApplicable(entry); completeBatch()) {
+            if (tryAppend(entry)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** One entry for all pointers would make the log unreadable for release 0.2.0, so each has its own. */
     @Override
     public synchronized boolean removeSchema(
             String key, ChangeOutcome outcome, String schema, Function<List<Pointer>, Optional<List<Entry>>> removals) {
-        Queue<Entry> pending = new ArrayDeque<>();
         while (true) {
-            if (pending.isEmpty()) {
-                Optional<List<Entry>> entries = removals.apply(listPointers(schema));
-                if (entries.isEmpty() || outcomes.containsKey(key)) {
-                    return false;
-                }
-                for (Entry entry : entries.get()) {
-                    if (!outcomes.containsKey(entry.key())) {
-                        pending.add(entry);
-                    }
-                }
-                pending.add(new Entry(
-                        key,
-                        outcome,
-                        schemas.contains(schema) ? new RemoveSchema(schema) : new SwapPointer(null, null)));
-            }
-            Entry entry = pending.remove();
-            if (!isApplicable(entry)) {
+            completeBatch();
+            Optional<List<Entry>> planned = removals.apply(pointers.values().stream()
+                    .filter(pointer -> pointer.name().schema().equals(schema))
+                    .toList());
+            if (planned.isEmpty() || outcomes.containsKey(key)) {
                 return false;
             }
-            if (!log.appendEntry(entryCount, lastEntry, entry)) {
-                // Another process has appended an entry, so the schema is checked again.
-                pending.clear();
-                continue;
+            List<Entry> entries =
+                    new ArrayList<>(Collections2.filter(planned.get(), entry -> !outcomes.containsKey(entry.key())));
+            Set<Pointer> removed = entries.stream()
+                    .map(entry -> ((SwapPointer) entry.mutation()).removed())
+                    .collect(Collectors.toSet());
+            if (!entries.stream().allMatch(this::isApplicable)
+                    || pointers.values().stream()
+                            .anyMatch(
+                                    pointer -> pointer.name().schema().equals(schema) && !removed.contains(pointer))) {
+                return false;
             }
-            applyEntry(entry);
-            if (pending.isEmpty()) {
-                return true;
+            entries.add(new Entry(
+                    key, outcome, schemas.contains(schema) ? new RemoveSchema(schema) : new SwapPointer(null, null)));
+            if (tryAppend(new Entry(
+                    BATCH_KEY_PREFIX + entryCount,
+                    ChangeOutcome.ofRows(0, LedgerFormat.encode(new Batch(entries))),
+                    new SwapPointer(null, null)))) {
+                completeBatch();
+                return outcome.equals(outcomes.get(key));
             }
         }
+    }
+
+    @GuardedBy("this")
+    private void completeBatch() {
+        readNewEntries();
+        while (!announcedEntries.isEmpty()) {
+            if (!tryAppend(announcedEntries.element())) {
+                readNewEntries();
+            }
+        }
+    }
+
+    @GuardedBy("this")
+    private boolean tryAppend(Entry entry) {
+        boolean isAppended = log.appendEntry(entryCount, lastEntry, entry);
+        if (isAppended) {
+            applyEntry(entry);
+        }
+        return isAppended;
     }
 
     @GuardedBy("this")
@@ -167,6 +196,7 @@ public final class DirectoryPointerStore implements PointerStore {
             schemas.clear();
             pointers.clear();
             outcomes.clear();
+            announcedEntries.clear();
             entryCount = 0;
             lastEntry = null;
         }
@@ -194,7 +224,17 @@ public final class DirectoryPointerStore implements PointerStore {
                 }
             }
         }
-        outcomes.put(entry.key(), entry.outcome());
+        // Only an earlier release appends another entry inside a batch, whose rest may then be inapplicable.
+        if (!entry.equals(announcedEntries.poll())) {
+            announcedEntries.clear();
+        }
+        if (entry.key().startsWith(BATCH_KEY_PREFIX)) {
+            announcedEntries.addAll(LedgerFormat.decode(
+                            String.valueOf(entry.outcome().filesDigest()), Batch.class, log.describeEntry(entryCount))
+                    .entries());
+        } else {
+            outcomes.put(entry.key(), entry.outcome());
+        }
         entryCount++;
         lastEntry = entry;
     }

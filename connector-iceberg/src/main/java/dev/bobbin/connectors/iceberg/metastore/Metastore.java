@@ -94,6 +94,16 @@ public interface Metastore {
         return Optional.empty();
     }
 
+    /** Returns a hexadecimal ID that a restart keeps, and that a copy of the catalog can have too. A catalog inside its storage has none. */
+    default Optional<String> findStableId() {
+        return Optional.empty();
+    }
+
+    /** Returns this metastore for the decision of a commit, which may need {@link FutureTimes#shiftToPresent}. */
+    default Metastore forCommit() {
+        return this;
+    }
+
     /** Returns whether the name of a metadata file shows that this catalog wrote it. */
     default boolean hasWriterTag(String metadataLocation) {
         return false;

@@ -9,6 +9,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
@@ -51,17 +52,41 @@ public final class PointerMetastore implements Metastore {
     private static final Pattern REFUSAL_SQL_STATE = Pattern.compile("22...|42501");
 
     private final PointerStore store;
-    private final Supplier<String> writerTag = Suppliers.memoize(this::computeWriterTag);
+    private final Supplier<Optional<String>> stableId;
     private final FileIO files;
     private final Warehouse warehouse;
-    private final Cache<String, TableMetadata> tables = MetadataCaches.create(table -> table);
-    private final Cache<Pointer, RelationSummary> summaries =
-            Caffeine.newBuilder().softValues().build();
+    private final Cache<String, TableMetadata> tables;
+    private final Cache<Pointer, RelationSummary> summaries;
+    private final boolean shiftsTimes;
 
     public PointerMetastore(PointerStore store, FileIO files, Warehouse warehouse) {
         this.store = store;
         this.files = files;
         this.warehouse = warehouse;
+        stableId = Suppliers.memoize(store::findDatabaseId);
+        tables = MetadataCaches.create(table -> table);
+        summaries = Caffeine.newBuilder().softValues().build();
+        shiftsTimes = false;
+    }
+
+    private PointerMetastore(PointerMetastore unshifted) {
+        store = unshifted.store;
+        files = unshifted.files;
+        warehouse = unshifted.warehouse;
+        stableId = unshifted.stableId;
+        tables = unshifted.tables;
+        summaries = unshifted.summaries;
+        shiftsTimes = true;
+    }
+
+    @Override
+    public Metastore forCommit() {
+        return new PointerMetastore(this);
+    }
+
+    @Override
+    public Optional<String> findStableId() {
+        return stableId.get();
     }
 
     @Override
@@ -88,7 +113,9 @@ public final class PointerMetastore implements Metastore {
 
     @Override
     public Optional<TableMetadata> findTable(QualifiedName name) {
-        return findMetadataLocation(name, Kind.TABLE).map(this::readTable);
+        return findMetadataLocation(name, Kind.TABLE)
+                .map(this::readTable)
+                .map(table -> shiftsTimes ? FutureTimes.shiftToPresent(table) : table);
     }
 
     @Override
@@ -205,13 +232,13 @@ public final class PointerMetastore implements Metastore {
 
     @Override
     public boolean hasWriterTag(String metadataLocation) {
-        return metadataLocation.endsWith(writerTag.get() + ".metadata.json");
+        return metadataLocation.endsWith(computeWriterTag() + ".metadata.json");
     }
 
     /** A directory has one log, so its path identifies the catalog. */
     private String computeWriterTag() {
         return Hashing.farmHashFingerprint64()
-                .hashString(store.findDatabaseId().orElseGet(warehouse::getRoot), StandardCharsets.UTF_8)
+                .hashString(stableId.get().orElseGet(warehouse::getRoot), StandardCharsets.UTF_8)
                 .toString()
                 .substring(0, WRITER_TAG_LENGTH);
     }
@@ -298,7 +325,13 @@ public final class PointerMetastore implements Metastore {
     private SwapPointer writeTable(Update.PutTable put, FileIO newFiles) {
         Pointer base = put.base() == null ? null : toPointer(put.name(), put.base());
         String location = IcebergLocations.getMetadataDirectory(put.updated()) + "/" + createFileName(base);
-        TableMetadataParser.write(put.updated(), newFiles.newOutputFile(location));
+        TableMetadata updated = put.base() == null
+                ? put.updated()
+                : FutureTimes.shiftTimes(
+                        put.updated(),
+                        readTable(put.base().metadataFileLocation()).lastUpdatedMillis()
+                                - put.base().lastUpdatedMillis());
+        TableMetadataParser.write(updated, newFiles.newOutputFile(location));
         return new SwapPointer(base, new Pointer(put.name(), Kind.TABLE, location));
     }
 
@@ -321,7 +354,7 @@ public final class PointerMetastore implements Metastore {
                 "%05d-%s%s.metadata.json",
                 base == null ? 0 : getNextVersion(base.metadataLocation()),
                 uuid.substring(0, uuid.length() - WRITER_TAG_LENGTH),
-                writerTag.get());
+                computeWriterTag());
     }
 
     static int getNextVersion(String metadataLocation) {

@@ -91,8 +91,8 @@ public interface PointerStore {
     boolean apply(String key, ChangeOutcome outcome, Mutation mutation);
 
     /**
-     * Applies the entries that remove the pointers of {@code schema}, and then removes it like {@link #apply}, if it exists. No change by this
-     * process comes between them. A store with transactions applies all or none of them.
+     * Applies the entries that remove the pointers of {@code schema}, and then removes it like {@link #apply}, if it exists. It applies all
+     * or none of them.
      *
      * @param removals returns those entries for the schema's current pointers, or empty if one of the pointers must stay
      */

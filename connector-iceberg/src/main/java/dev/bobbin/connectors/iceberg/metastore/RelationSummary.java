@@ -25,7 +25,8 @@ public record RelationSummary(
         @Nullable String metadataLocation,
         Set<String> directories,
         boolean mayImportFiles,
-        @Nullable String viewKey) {
+        @Nullable String viewKey,
+        long lastSequenceNumber) {
     /** Imported files lack field IDs, so an import sets a name mapping. A clone of another table disables {@code gc.enabled}. */
     public static boolean mayImportFiles(TableMetadata table) {
         return table.properties().containsKey(TableProperties.DEFAULT_NAME_MAPPING)
@@ -44,7 +45,8 @@ public record RelationSummary(
                 table.metadataFileLocation(),
                 directories,
                 mayImportFiles(table),
-                null);
+                null,
+                table.lastSequenceNumber());
     }
 
     static RelationSummary ofView(QualifiedName name, ViewMetadata view) {
@@ -57,7 +59,8 @@ public record RelationSummary(
                 view.metadataFileLocation(),
                 getParentDirectories(view.metadataFileLocation()),
                 false,
-                view.properties().get(Metastore.KEY_PROPERTY));
+                view.properties().get(Metastore.KEY_PROPERTY),
+                0);
     }
 
     static RelationSummary ofUnreadable(
@@ -71,7 +74,8 @@ public record RelationSummary(
                 metadataLocation,
                 getParentDirectories(metadataLocation),
                 false,
-                null);
+                null,
+                0);
     }
 
     private static Set<String> getParentDirectories(@Nullable String location) {

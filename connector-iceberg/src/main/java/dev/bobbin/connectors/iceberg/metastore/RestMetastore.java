@@ -1,9 +1,12 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.metastore.PendingRequests.Target;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Kind;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Pointer;
@@ -55,6 +58,10 @@ public final class RestMetastore implements Metastore {
     /** The state of a dropped schema. That of an existing schema or view is the key of its last change, and that of a table its UUID. */
     private static final String ABSENT_STATE = "";
 
+    private static final CharMatcher PLAIN_CHARACTERS =
+            CharMatcher.inRange('a', 'z').or(CharMatcher.inRange('0', '9')).or(CharMatcher.anyOf("_-"));
+
+    private final String address;
     private final SessionCatalog.SessionContext context = SessionCatalog.SessionContext.createEmpty();
     private final RESTSessionCatalog client;
     private final RestLoader loader;
@@ -77,6 +84,7 @@ public final class RestMetastore implements Metastore {
         this.pendingRequests = pendingRequests;
         this.dropListener = dropListener;
         Map<String, String> properties = access.properties();
+        address = properties.get("uri") + " " + properties.getOrDefault("warehouse", "");
         requestTimeout =
                 Duration.ofMillis(Long.parseLong(properties.getOrDefault("rest.client.socket-timeout-ms", "30000")));
         client = connectClient(name, access, properties, files);
@@ -135,7 +143,16 @@ public final class RestMetastore implements Metastore {
 
     @Override
     public Optional<TableMetadata> findTable(QualifiedName name) {
-        return loadTable(name).or(() -> restoreName(Kind.TABLE, name) ? loadTable(name) : Optional.empty());
+        return loadTable(name)
+                .or(() -> restoreName(Kind.TABLE, name) ? loadTable(name) : Optional.empty())
+                .filter(_ -> isListedName(Kind.TABLE, name));
+    }
+
+    /** A server may trim or decode a name, or read a branch in it. Such an alias would not match the access rules, and no response shows it. */
+    private boolean isListedName(Kind kind, QualifiedName name) {
+        return (PLAIN_CHARACTERS.matchesAllOf(name.schema()) || listSchemas().contains(name.schema()))
+                && (PLAIN_CHARACTERS.matchesAllOf(name.name())
+                        || listNames(kind, name.schema()).contains(name.name()));
     }
 
     private Optional<TableMetadata> loadTable(QualifiedName name) {
@@ -150,7 +167,9 @@ public final class RestMetastore implements Metastore {
 
     @Override
     public Optional<ViewMetadata> findView(QualifiedName name) {
-        return loadView(name).or(() -> restoreName(Kind.VIEW, name) ? loadView(name) : Optional.empty());
+        return loadView(name)
+                .or(() -> restoreName(Kind.VIEW, name) ? loadView(name) : Optional.empty())
+                .filter(_ -> isListedName(Kind.VIEW, name));
     }
 
     @Override
@@ -211,6 +230,12 @@ public final class RestMetastore implements Metastore {
         return loader.stageTable(toIdentifier(name), client.buildTable(context, toIdentifier(name), schema))
                 .table()
                 .location();
+    }
+
+    @Override
+    public Optional<String> findStableId() {
+        return Optional.of(
+                Hashing.farmHashFingerprint64().hashString(address, UTF_8).toString());
     }
 
     @Override
@@ -519,7 +544,9 @@ public final class RestMetastore implements Metastore {
                         ((BaseView) client.loadView(context, toIdentifier(put.name()))).operations();
                 yield () -> {
                     // The protocol compares only the view's UUID, so its version is compared just before the request.
-                    if (!operations.refresh().history().equals(base.history())) {
+                    ViewMetadata current = operations.refresh();
+                    if (!current.history().equals(base.history())
+                            || !current.properties().equals(base.properties())) {
                         throw new CommitFailedException("%s", put.name());
                     }
                     operations.commit(base, put.view().createMetadata(base, base::location));

@@ -1,12 +1,16 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import com.google.common.collect.Maps;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.view.ImmutableSQLViewRepresentation;
 import org.apache.iceberg.view.ImmutableViewVersion;
 import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewProperties;
 import org.apache.iceberg.view.ViewVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +39,28 @@ public record ViewDefinition(
                 .build();
         ViewMetadata.Builder builder =
                 base == null ? ViewMetadata.builder().setLocation(location.get()) : ViewMetadata.buildFrom(base);
+        if (base != null && changesOnlyComment(base, version)) {
+            // A REST server applies the changes to its present view, whose text and owner another engine may have
+            // replaced.
+            return builder.setProperties(getChangedProperties(base)).build();
+        }
         return builder.setProperties(properties)
                 .setCurrentVersion(version, schema)
                 .build();
+    }
+
+    private boolean changesOnlyComment(ViewMetadata base, ViewVersion version) {
+        ViewVersion current = base.currentVersion();
+        return current.representations().equals(version.representations())
+                && Objects.equals(current.defaultCatalog(), defaultCatalog)
+                && current.defaultNamespace().equals(defaultNamespace)
+                && base.schema().sameSchema(schema)
+                && Set.of(Metastore.KEY_PROPERTY, ViewProperties.COMMENT, ViewProperties.REPLACE_DROP_DIALECT_ALLOWED)
+                        .containsAll(getChangedProperties(base).keySet());
+    }
+
+    private Map<String, String> getChangedProperties(ViewMetadata base) {
+        return Map.copyOf(Maps.filterEntries(
+                properties, entry -> !entry.getValue().equals(base.properties().get(entry.getKey()))));
     }
 }

@@ -96,14 +96,14 @@ public record WarehouseIdentity(
         return id;
     }
 
-    /** Throws if /etc/fstab has a missing mount at or above a directory that has no ID yet. */
+    /** Throws if the machine declares a missing mount at or above a directory that has no ID yet. */
     public void checkDeclaredMounts() throws IOException {
         for (Path file : listIdFiles()) {
             Optional<Path> mountPoint =
                     Files.exists(file) ? Optional.empty() : MountTable.SYSTEM.findMissingMount(file);
             if (mountPoint.isPresent()) {
                 throw new ConfigurationException(
-                        "Catalog '%s' gets no warehouse, because /etc/fstab has %s, on which nothing is mounted, and a later mount would hide the tables. Mount it, or pass %s if it stays unmounted"
+                        "Catalog '%s' gets no warehouse, because /etc/fstab, a mount unit or autofs declares %s, on which nothing is mounted, and a later mount would hide the tables. Mount it, or pass %s if it stays unmounted"
                                 .formatted(catalog, mountPoint.get(), EMPTY_DIRECTORY_OPTION));
             }
         }

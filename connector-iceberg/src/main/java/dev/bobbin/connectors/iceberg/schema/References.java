@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.schema;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Streams;
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.spi.ConnectorErrorCode;
@@ -28,7 +29,7 @@ public record References(TableMetadata table) {
     public TableMetadata selectBranch(@Nullable String branch) {
         return branch == null
                 ? table
-                : TableMetadata.buildFrom(table)
+                : TableMetadata.buildFrom(FutureTimes.shiftToPresent(table))
                         .setBranchSnapshot(getBranchHead(branch).snapshotId(), SnapshotRef.MAIN_BRANCH)
                         .discardChanges()
                         .build();

@@ -16,11 +16,13 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -247,6 +249,25 @@ class CatalogBackupTest {
 
         assertThat(Lakehouse.listFiles(target, ".json"))
                 .anyMatch(file -> file.toString().contains("/.protected/"));
+    }
+
+    @Test
+    void reportsListsThatItMayNotList() throws Exception {
+        lake.execute(lake.prepareCall("unregister_table", "t", Map.of()));
+        CatalogBackup backup = IcebergConnector.createBackup(Lakehouse.toConfiguration(properties), "lake");
+        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            if (method.getName().equals("listAllFiles")) {
+                throw FileStorage.createError("list", "directory", new AccessDeniedException("directory"));
+            }
+            return method.invoke(backup.storage(), arguments);
+        });
+
+        assertThat(new CatalogBackup(backup.store(), storage, backup.warehouse(), backup.identity(), backup.calls())
+                        .copyTo(target)
+                        .problems())
+                .singleElement()
+                .asString()
+                .contains(warehouse + "/.bobbin-garbage/.protected");
     }
 
     @Test

@@ -11,8 +11,10 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDefinition;
 import dev.bobbin.spi.write.CommitResult;
-import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.TableAlteration;
 import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -98,7 +101,6 @@ class ForeignMetadataTest extends SharedTableFixture {
     }
 
     @Test
-    @ExpectedFailure("clock-error-blocks-table-writes")
     void writesATableWhoseLastCommitIsInTheFuture() throws IOException {
         append(ROWS.formatted(0, 1), FIELD_IDS, "");
         TableMetadata metadata = ((HasTableOperations) table).operations().refresh();
@@ -112,5 +114,26 @@ class ForeignMetadataTest extends SharedTableFixture {
 
         Lakehouse.Write insert = getLakehouse().prepareInsert("t", List.of(List.of(Value.of(1), Value.of("n"))));
         assertThat(getLakehouse().commit(insert, Lakehouse.LEADER)).isEqualTo(new CommitResult.Committed(1));
+        Lakehouse lake = getLakehouse();
+        lake.execute(Lakehouse.Write.of(lake.catalog()
+                .beginAlterTable(
+                        Lakehouse.createKey(),
+                        "s",
+                        "t",
+                        new TableAlteration.CreateReference("b", true, null, null, SaveMode.FAIL))));
+        lake.execute(lake.writeRows(
+                lake.catalog().beginInsert(Lakehouse.createKey(), "s", "t", "b"),
+                List.of(List.of(Value.of(2), Value.of("n")))));
+        assertThat(readIds(getTable())).containsExactlyInAnyOrder(0L, 1L);
+        lake.execute(
+                lake.prepareRewrite("t", TableDefinition.ofColumns(getTable().getColumns()), getTable()));
+
+        assertThat(readIds(getTable())).containsExactlyInAnyOrder(0L, 1L);
+        table.refresh();
+        assertThat(table.history())
+                .extracting(HistoryEntry::timestampMillis)
+                .hasSize(3)
+                .startsWith(futureMillis)
+                .isSorted();
     }
 }

@@ -12,9 +12,11 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -134,6 +136,58 @@ class ChangedCatalogTest extends CatalogFixture {
         assertThat(lake.listGarbage()).isEmpty();
     }
 
+    /** @param isConfigured whether the copy's cluster has the original, whose own claim shows its identity otherwise */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyWithItsOwnLocationDoesNotLinkTheOriginalsRecords(boolean isConfigured) throws IOException {
+        assumeTrue(server == null, "A copy of a JDBC catalog keeps the name in its rows");
+        lake.execute(lake.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        lake.execute(lake.prepareDrop("t"));
+        if (!isConfigured) {
+            linkRecords("lake", true);
+        }
+        Path location = Files.createDirectory(root.resolve("test"));
+        Map<String, String> copy = Map.of(
+                "type",
+                type,
+                "location",
+                location.toString(),
+                "jdbc.catalog-name",
+                "lake",
+                "uri",
+                "jdbc:sqlite:" + Files.copy(root.resolve("catalog.db"), root.resolve("copy.db")));
+
+        assertRecordsStaySeparate(
+                isConfigured ? Map.of("lake", properties, "test", copy) : Map.of("test", copy), location);
+    }
+
+    @Test
+    void aSecondNameInTheSameClusterKeepsItsOwnRecords() throws IOException {
+        assumeTrue(server != null, "A JDBC catalog's name in its database does not change");
+        linkRecords("lake", true);
+        lake.execute(lake.prepareDrop("t"));
+
+        assertRecordsStaySeparate(Map.of("lake", properties, "test", properties), warehouse);
+    }
+
+    private void assertRecordsStaySeparate(Map<String, Map<String, String>> catalogs, Path location)
+            throws IOException {
+        Lakehouse.claimDirectory(Lakehouse.OWNER, location);
+        Map<String, String> keys = new HashMap<>();
+        catalogs.forEach(
+                (name, settings) -> settings.forEach((key, value) -> keys.put("catalog." + name + "." + key, value)));
+        var _ = IcebergConnector.linkEarlierRecords(
+                Configuration.of(keys), "test", List.of(location.toString()), _ -> true);
+        Lakehouse test =
+                new Lakehouse(Lakehouse.loadCatalogs(Lakehouse.OWNER, catalogs).getWritableCatalog("test"));
+
+        test.purgeGarbage("t");
+
+        assertThat(test.listGarbage()).isEmpty();
+        lake.execute(lake.prepareUndrop("t"));
+        assertRows("t", 0, 4);
+    }
+
     /** Release 0.3.0 reads the property as the library does. */
     @Test
     void aProgramThatReadsNoListsDeletesNoFileOfARegisteredTable() throws IOException {
@@ -148,6 +202,18 @@ class ChangedCatalogTest extends CatalogFixture {
         lake.execute(prepareFullExpiry("t"));
 
         assertThat(getMetadata("t").snapshots()).hasSize(1);
+        assertThat(getMetadata("t").propertyAsBoolean(TableProperties.GC_ENABLED, true))
+                .isFalse();
+    }
+
+    /** Release 0.4.0 wrote the lists, and registered the original metadata file. */
+    @Test
+    @ExpectedFailure("earlier-release-drops-registered-files")
+    void aProgramThatReadsNoListsDeletesNoFileOfAnEarlierRegistration() {
+        String metadataLocation = getMetadata("t").metadataFileLocation();
+        lake.execute(lake.prepareCall("unregister_table", "t", Map.of()));
+        useCatalogAsOtherEngine(other -> other.registerTable(TableIdentifier.of("s", "t"), metadataLocation));
+
         assertThat(getMetadata("t").propertyAsBoolean(TableProperties.GC_ENABLED, true))
                 .isFalse();
     }

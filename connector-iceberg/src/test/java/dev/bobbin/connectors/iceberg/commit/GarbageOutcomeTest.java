@@ -278,13 +278,14 @@ class GarbageOutcomeTest extends CatalogFixture {
         }
 
         assertRejected(
-                () -> lake.execute(Write.of(lake.catalog().beginPurgeGarbage(createKey(), "s", "t", _ -> false))),
+                () -> lake.execute(
+                        Write.of(lake.catalog().beginPurgeGarbage(createKey(), "s", "t", _ -> false, false))),
                 ConnectorErrorCode.PURGE_INCOMPLETE);
         assertThat(lake.listGarbage())
                 .extracting(GarbageCollector.PendingGarbage::table)
                 .containsExactly("u");
 
-        lake.execute(Write.of(lake.catalog().beginPurgeGarbage(createKey(), "s", "v", _ -> false)));
+        lake.execute(Write.of(lake.catalog().beginPurgeGarbage(createKey(), "s", "v", _ -> false, false)));
         assertThat(lake.listGarbage()).isEmpty();
     }
 

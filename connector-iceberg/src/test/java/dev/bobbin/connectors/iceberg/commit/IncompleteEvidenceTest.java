@@ -152,7 +152,7 @@ class IncompleteEvidenceTest extends CatalogFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"orders", "orders/day=1", "orders/day=1/a.parquet"})
+    @ValueSource(strings = {"orders", "orders/day=1", "orders/day=1/a.parquet", "manifest", "orders/metadata"})
     void garbageWaitsWhileATableOfAFilesCatalogReadsItsDirectory(String link) throws IOException {
         Path table = root.resolve("files/raw").resolve(link);
         Files.createDirectories(table.getParent());
@@ -167,7 +167,7 @@ class IncompleteEvidenceTest extends CatalogFixture {
         sharedFile = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
         lake.execute(lake.prepareDrop("t"));
 
-        assertPurgeWaits("the table peer.raw.orders reads");
+        assertPurgeWaits("the table peer.raw.%s reads".formatted(Path.of(link).getName(0)));
 
         Files.delete(table);
         lake.purgeGarbage("t");

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +47,29 @@ class RestMetadataDeletionTest extends CatalogFixture {
         assertThat(files).allMatch(Files::exists);
         assertThat(getMetadata("t").properties())
                 .containsEntry(METADATA_DELETE_AFTER_COMMIT_ENABLED, String.valueOf(!isDisabled));
+    }
+
+    /** The lists are in a location that is neither the present one nor above the table. */
+    @Test
+    void keepsTheMetadataFilesOfARegisteredTableUnderAnotherLocation() throws IOException {
+        Map<String, String> arguments =
+                Map.of("table_location", getMetadata("t").location());
+        List<Path> files = Lakehouse.listFiles(warehouse, ".metadata.json");
+        useCatalogAsOtherEngine(other -> other.dropTable(TableIdentifier.of("s", "t"), false));
+        properties.put("iceberg.register-table-procedure.enabled", "true");
+        properties.put(
+                "location", Files.createDirectory(root.resolve("earlier")).toString());
+        Lakehouse earlier = Lakehouse.connect(properties);
+        earlier.execute(earlier.prepareCall("register_table", "t", arguments));
+        enableDeletion();
+        properties.put("location", Files.createDirectory(root.resolve("later")).toString());
+        Lakehouse later = Lakehouse.connect(properties);
+
+        for (int id = 4; id < 8; id++) {
+            later.execute(later.prepareInsert("t", createRows(id, id + 1)));
+        }
+
+        assertThat(files).allMatch(Files::exists);
     }
 
     @Test

@@ -12,11 +12,17 @@ import dev.bobbin.connectors.iceberg.metastore.PendingRequests;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.TableAlteration;
+import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.testkit.Scans;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -223,6 +229,69 @@ class UnconditionalRequestTest extends CatalogFixture {
         second.execute(drop);
 
         assertThat(first.catalog().listSchemas()).isEmpty();
+    }
+
+    @Test
+    void anAliasOfTheServerNamesNoTableOrView() {
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+        first.execute(first.prepareCreate("a@b", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+
+        assertThat(first.catalog().findTable(Scans.SESSION, "s", "t@main")).isEmpty();
+        assertThat(first.catalog().findView("s", "v@main")).isEmpty();
+        assertRows("a@b", 0, 1);
+    }
+
+    @Test
+    void aCommentKeepsTheOwnerThatAnotherEngineSetsDuringItsRequest() {
+        first.execute(prepareOwnedView("admin"));
+        server.delayNextChange(() -> useCatalogAsOtherEngine(other -> other.loadView(TableIdentifier.of("s", "v"))
+                .updateProperties()
+                .set("trino.run-as-owner", "guest")
+                .commit()));
+
+        first.execute(prepareComment());
+
+        assertThat(second.catalog().findView("s", "v"))
+                .get()
+                .extracting(View::owner, View::comment)
+                .containsExactly("guest", "text");
+    }
+
+    @Test
+    @ExpectedFailure("rest-views-and-schemas")
+    void aDelayedCreationDoesNotReviveASchemaThatAnotherEngineHasDropped() throws Exception {
+        holdRequest(prepareSchema());
+        useCatalogAsOtherEngine(other -> {
+            other.createNamespace(Namespace.of("new"));
+            other.dropNamespace(Namespace.of("new"));
+        });
+
+        server.deliverHeldChange();
+
+        assertThat(first.catalog().listSchemas()).containsExactly("s");
+    }
+
+    @Test
+    @ExpectedFailure("rest-views-and-schemas")
+    void aLostRequestDoesNotBlockItsName() {
+        holdRequest(prepareSchema());
+
+        assertThat(second.commit(prepareSchema(), Lakehouse.LEADER)).isInstanceOf(CommitResult.Committed.class);
+    }
+
+    private Write prepareOwnedView(String owner) {
+        return Write.of(first.catalog()
+                .beginCreateView(
+                        Lakehouse.createKey(),
+                        "s",
+                        "v",
+                        new View("SELECT 1", COLUMNS, null, null, owner, null, Map.of()),
+                        SaveMode.REPLACE));
+    }
+
+    private Write prepareComment() {
+        return Write.of(first.catalog()
+                .beginCommentView(Lakehouse.createKey(), "s", "v", new TableAlteration.SetComment(null, "text")));
     }
 
     private void holdRequest(Write write) {

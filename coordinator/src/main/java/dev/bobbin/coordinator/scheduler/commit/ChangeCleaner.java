@@ -26,6 +26,9 @@ public final class ChangeCleaner {
     /** With doubling delays, the calls span about an hour. */
     private static final int MAX_FAILED_CALL_COUNT = 12;
 
+    /** Beyond this number of pending clean-ups, that limit applies, so that a retired catalog cannot fill the replicated state. */
+    private static final int MAX_OVERDUE_COUNT = 100;
+
     private final LeaderContext context;
     private final CatalogChanges catalogs;
     private final Set<QueryId> activeQueryIds = new HashSet<>();
@@ -67,7 +70,8 @@ public final class ChangeCleaner {
     }
 
     private void retryCall(Query query, Failure failure, int failedCallCount) {
-        if (failedCallCount < MAX_FAILED_CALL_COUNT) {
+        if (failedCallCount < MAX_FAILED_CALL_COUNT
+                || (failure.retryable() && activeQueryIds.size() <= MAX_OVERDUE_COUNT)) {
             context.schedule(BACKOFF.getDelayMillis(failedCallCount), () -> deleteFiles(query, failedCallCount));
             return;
         }
