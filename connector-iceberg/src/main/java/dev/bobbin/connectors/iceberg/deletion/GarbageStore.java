@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
@@ -24,18 +25,18 @@ import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -75,8 +76,19 @@ public final class GarbageStore {
      * @param entries the valid records without a tombstone, the oldest first
      * @param damagedLocations the invalid records
      * @param files the modification times of all files
+     * @param deniedLinks the links to directories whose records are missing here, since the access to list them is denied
      */
-    record Listing(List<Entry> entries, List<String> damagedLocations, Map<String, Instant> files) {
+    record Listing(
+            List<Entry> entries, List<String> damagedLocations, Map<String, Instant> files, List<String> deniedLinks) {
+        /** Returns why the listing may lack records. */
+        Optional<String> findDenial() {
+            return deniedLinks.stream()
+                    .findFirst()
+                    .map(
+                            "the access to list the earlier location that %s names is denied. Grant it or, if it has no garbage and no protected files, claim the catalog again"
+                                    ::formatted);
+        }
+
         /** Returns whether the drop of {@code intent} has never had its record. An operator may remove one later. */
         boolean isPendingDrop(Entry intent) {
             return files.containsKey(intent.location() + PENDING_SUFFIX);
@@ -278,7 +290,8 @@ public final class GarbageStore {
     }
 
     Listing listRecords() {
-        Map<String, Instant> files = listFiles();
+        List<String> deniedLinks = new ArrayList<>();
+        Map<String, Instant> files = listFiles(new HashSet<>(), deniedLinks::add);
         headers.asMap().keySet().retainAll(files.keySet());
         Set<String> canceledKeys = getCanceledKeys(files.keySet());
         List<String> locations = files.keySet().stream()
@@ -302,43 +315,61 @@ public final class GarbageStore {
             }
         }
         entries.sort(Comparator.comparingLong(entry -> entry.header().epochMillis()));
-        return new Listing(entries, damagedLocations, files);
+        return new Listing(entries, damagedLocations, files, deniedLinks);
     }
 
     /** Lists the catalog's directory, and those that {@link RecordLinks} lead to. */
     Map<String, Instant> listFiles() {
-        return listFiles(new HashSet<>());
+        return listFiles(new HashSet<>(), _ -> {});
     }
 
     /** Returns the real paths of the catalog's directory and of the linked ones. */
     Set<String> listDirectories() {
         Set<String> directories = new HashSet<>();
-        var _ = listFiles(directories);
+        var _ = listFiles(directories, _ -> {});
         return directories;
     }
 
-    private Map<String, Instant> listFiles(Set<String> visited) {
+    private Map<String, Instant> listFiles(Set<String> visited, Consumer<String> onDeniedLink) {
         Map<String, Instant> files = new TreeMap<>();
-        Queue<String> directories = new ArrayDeque<>(warehouse.root() == null ? List.of() : List.of(getDirectory()));
-        while (!directories.isEmpty()) {
-            String directory = directories.remove();
-            if (visited.add(new RealLocations().resolveDirectory(directory))) {
-                Map<String, Instant> found = storage.listAllFiles(directory);
-                files.putAll(found);
-                found.keySet().stream()
-                        .filter(file -> file.endsWith(RecordLinks.LINK_SUFFIX))
-                        .forEach(link -> directories.add(linkTargets.computeIfAbsent(link, this::readText)));
-            }
+        if (warehouse.root() != null) {
+            visited.add(new RealLocations().resolveDirectory(getDirectory()));
+            addLinkedFiles(storage.listAllFiles(getDirectory()), files, visited, onDeniedLink);
         }
         return files;
     }
 
-    /** Returns the catalog's location, and the earlier ones that the listings have led to. */
-    Stream<String> streamRoots() {
+    private void addLinkedFiles(
+            Map<String, Instant> found,
+            Map<String, Instant> files,
+            Set<String> visited,
+            Consumer<String> onDeniedLink) {
+        files.putAll(found);
+        for (String link : Sets.filter(found.keySet(), file -> file.endsWith(RecordLinks.LINK_SUFFIX))) {
+            String directory = linkTargets.computeIfAbsent(link, this::readText);
+            if (visited.add(new RealLocations().resolveDirectory(directory))) {
+                addLinkedFiles(
+                        Listings.listIfPermitted(storage, directory, _ -> onDeniedLink.accept(link)),
+                        files,
+                        visited,
+                        onDeniedLink);
+            }
+        }
+    }
+
+    /** Returns the catalog's location, and the earlier ones that the links among {@code files} name. */
+    Stream<String> streamRoots(Set<String> files) {
         return Stream.concat(
                 Stream.ofNullable(warehouse.root()),
-                linkTargets.values().stream()
+                files.stream()
+                        .map(linkTargets::get)
+                        .filter(Objects::nonNull)
                         .map(directory -> IcebergLocations.getParent(IcebergLocations.getParent(directory))));
+    }
+
+    /** Returns the catalog's location, and the earlier ones that the listings have led to. It does not call the storage. */
+    Stream<String> streamKnownRoots() {
+        return streamRoots(linkTargets.keySet());
     }
 
     /** An empty file is one that is being written, or whose writer was killed, so its change has not relied on it. */

@@ -215,6 +215,7 @@ public final class IcebergCollector implements GarbageCollector {
                                 && !header.name().equals(name)))
                 .findFirst()
                 .map(IcebergCollector::describeInvalidRecord)
+                .or(listing::findDenial)
                 .or(() -> unlinked.map(entry ->
                         "its record %s is in an earlier location or that of a copy's original, which this cluster has not claimed"
                                 .formatted(entry.location())))
@@ -338,6 +339,13 @@ public final class IcebergCollector implements GarbageCollector {
     public Set<String> linkEarlierRecords(List<String> directories, Predicate<String> isOwned) {
         RecordLinks links = createLinks(isOwned);
         links.markDirectory();
+        for (String link : store.listRecords().deniedLinks()) {
+            LOG.warn(
+                    "Catalog {} forgets its earlier directory {}, since the access to list it is denied",
+                    calls.catalog(),
+                    store.readText(link));
+            storage.deleteFiles(List.of(link));
+        }
         return links.linkDirectories(Stream.concat(directories.stream(), streamOuterDirectories()), directories);
     }
 
@@ -603,7 +611,9 @@ public final class IcebergCollector implements GarbageCollector {
             }
             // A table that was unregistered before the listing of its catalog has protected its files by now.
             for (IcebergCollector catalog : Iterables.concat(List.of(this), others)) {
-                catalog.store.streamRoots().forEach(root -> references.addProtectedFiles(catalog.storage, root));
+                catalog.store
+                        .streamRoots(catalog.store.listFiles().keySet())
+                        .forEach(root -> references.addProtectedFiles(catalog.storage, root));
             }
             UnknownVersions versions = new UnknownVersions(
                     storage,
@@ -680,6 +690,9 @@ public final class IcebergCollector implements GarbageCollector {
     }
 
     private List<Entry> selectRetained(GarbageStore.Listing listing, long maxEpochMillis) {
+        listing.findDenial().ifPresent(reason -> {
+            throw new DeferredDeletionException(reason);
+        });
         return records.selectRetained(listing, Math.min(store.getClock().readEpochMillis(), maxEpochMillis));
     }
 

@@ -33,7 +33,7 @@ final class ImportConflicts {
     }
 
     boolean hasFiles(GarbageStore store) {
-        return store.streamRoots().anyMatch(this::overlaps);
+        return store.streamKnownRoots().anyMatch(this::overlaps);
     }
 
     private boolean overlaps(String other) {

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
@@ -18,6 +19,7 @@ import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.TableVersion;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
 import java.io.IOException;
@@ -283,6 +285,18 @@ class SchemaHistoryTest extends SharedTableFixture {
 
         assertThat(readValues("title")).containsExactly(Value.of("a"), Value.NULL, Value.NULL, Value.NULL);
         assertThat(readValues("name")).containsExactly(Value.NULL, Value.of("b"), Value.NULL, Value.of("d"));
+    }
+
+    @Test
+    @ExpectedFailure("foreign-name-reuse-misreads-imports")
+    void readsTheUndatedFilesOfARevertedSecondReuse() throws IOException {
+        var _ = revertSecondReuse(2);
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        expireAsOtherEngine();
+
+        assertThatCode(() -> assertThat(readValues("name"))
+                        .containsExactly(Value.NULL, Value.of("b"), Value.NULL, Value.of("d")))
+                .doesNotThrowAnyException();
     }
 
     @ParameterizedTest

@@ -14,6 +14,7 @@ import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -186,6 +187,22 @@ class ChangedCatalogTest extends CatalogFixture {
         assertThat(test.listGarbage()).isEmpty();
         lake.execute(lake.prepareUndrop("t"));
         assertRows("t", 0, 4);
+    }
+
+    @Test
+    void aDeniedEarlierLocationStopsOnlyDeletionsUntilAClaim() throws IOException {
+        Path records = Files.createDirectories(warehouse.resolve(".bobbin-garbage/lake"));
+        Files.writeString(records.resolve("1.link"), root + "/retired/.bobbin-garbage/lake");
+        Lakehouse node =
+                connectWithFailures("listAllFiles.*/retired/.*", "list", new AccessDeniedException("directory"));
+
+        node.execute(node.prepareDrop("t"));
+
+        assertThat(node.listGarbage()).singleElement().asString().contains("1.link");
+        assertRejected(() -> node.purgeGarbage("other"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        var _ = node.catalog().getGarbageCollector().linkEarlierRecords(List.of(), _ -> true);
+        node.purgeGarbage("t");
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
     /** Release 0.3.0 reads the property as the library does. */
