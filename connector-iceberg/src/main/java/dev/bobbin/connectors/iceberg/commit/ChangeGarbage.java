@@ -156,8 +156,8 @@ public final class ChangeGarbage {
                     yield addClaimWarning(recordGarbage(key, change, outcome));
                 } catch (BobbinException e) {
                     yield List.of((change instanceof ExpireSnapshots
-                                    ? "The snapshots are expired, but their files are not recorded as garbage: %s. If that lasts over an hour, run remove_orphan_files"
-                                    : "The drop is committed, but its files are not recorded as garbage: %s. If that lasts over an hour, they stay")
+                                    ? "The snapshots are expired, but their files are not recorded as garbage: %s. The leader tries again for at least an hour; if that fails, run remove_orphan_files"
+                                    : "The drop is committed, but its files are not recorded as garbage: %s. The leader tries again for at least an hour; if that fails, they stay")
                             .formatted(e.getMessage()));
                 }
             }

@@ -1,13 +1,14 @@
 package dev.bobbin.connectors.iceberg.config;
 
-import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,25 +16,24 @@ import org.slf4j.LoggerFactory;
 final class NativeLibraries {
     private static final Logger LOG = LoggerFactory.getLogger(NativeLibraries.class);
 
-    /** Avro loads Snappy with the first manifest, whatever its codec. */
-    private static final Supplier<Boolean> CODECS = Suppliers.memoize(
-            () -> loadLibrary("org.xerial.snappy.tempdir", () -> Class.forName("org.xerial.snappy.Snappy"))
-                    & loadLibrary("aircompressor.tmpdir", NativeLibraries::loadParquetCodecs));
-
-    private static final Supplier<Boolean> SQLITE = Suppliers.memoize(() -> loadLibrary(
-            "org.sqlite.tmpdir",
-            () -> Class.forName("org.sqlite.SQLiteJDBCLoader")
-                    .getMethod("initialize")
-                    .invoke(null)));
+    /** The directory properties of the libraries that have been tried. */
+    @GuardedBy("NativeLibraries.class")
+    private static final Set<String> TRIED_PROPERTIES = new HashSet<>();
 
     private NativeLibraries() {}
 
+    /** Avro loads Snappy with the first manifest, whatever its codec. */
     static void loadCodecs() {
-        var _ = CODECS.get();
+        loadLibrary("org.xerial.snappy.tempdir", () -> Class.forName("org.xerial.snappy.Snappy"));
+        loadLibrary("aircompressor.tmpdir", NativeLibraries::loadParquetCodecs);
     }
 
     static void loadSqlite() {
-        var _ = SQLITE.get();
+        loadLibrary(
+                "org.sqlite.tmpdir",
+                () -> Class.forName("org.sqlite.SQLiteJDBCLoader")
+                        .getMethod("initialize")
+                        .invoke(null));
     }
 
     /** Their loader keeps its first directory, so every codec that has a native implementation in use is loaded now. */
@@ -45,9 +45,9 @@ final class NativeLibraries {
     }
 
     /** A failure must not stop the node, which may never need the library. */
-    private static boolean loadLibrary(String directoryProperty, Callable<?> loader) {
-        if (System.getProperty(directoryProperty) != null) {
-            return false;
+    private static synchronized void loadLibrary(String directoryProperty, Callable<?> loader) {
+        if (!TRIED_PROPERTIES.add(directoryProperty) || System.getProperty(directoryProperty) != null) {
+            return;
         }
         try {
             Path directory = Files.createTempDirectory("bobbin-library");
@@ -58,10 +58,9 @@ final class NativeLibraries {
                 System.clearProperty(directoryProperty);
                 MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
             }
-            return true;
+
         } catch (Exception | Error e) {
             LOG.warn("Cannot load the native library of {}: {}", directoryProperty, e.toString());
-            return false;
         }
     }
 }

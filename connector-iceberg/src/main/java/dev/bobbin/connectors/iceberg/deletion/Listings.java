@@ -1,8 +1,8 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
+import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileStorage;
-import dev.bobbin.filesystem.StorageErrors;
 import java.time.Instant;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,16 +16,15 @@ public final class Listings {
         return listIfPermitted(storage, directory, _ -> {});
     }
 
-    /** @param onDenial receives {@code directory} if the access is denied, and throws if the caller depends on its files */
+    /** @param onDenial receives {@code directory} if the access is denied or fails for good, and throws if the caller depends on its files */
     static Map<String, Instant> listIfPermitted(FileStorage storage, String directory, Consumer<String> onDenial) {
         try {
             return storage.listAllFiles(directory);
         } catch (BobbinException e) {
-            if (StorageErrors.isAccessDenied(e)) {
-                onDenial.accept(directory);
-            } else if (e.getFailure().retryable()) {
+            if (!CatalogCalls.isPermanent(e)) {
                 throw e;
             }
+            onDenial.accept(directory);
             return Map.of();
         }
     }

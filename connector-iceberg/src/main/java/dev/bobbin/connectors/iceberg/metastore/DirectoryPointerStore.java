@@ -1,6 +1,5 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
-import com.google.common.collect.Collections2;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
@@ -125,15 +124,17 @@ public final class DirectoryPointerStore implements PointerStore {
             if (planned.isEmpty() || outcomes.containsKey(key)) {
                 return false;
             }
-            List<Entry> entries =
-                    new ArrayList<>(Collections2.filter(planned.get(), entry -> !outcomes.containsKey(entry.key())));
+            List<Entry> entries = new ArrayList<>();
+            for (Entry entry : planned.get()) {
+                if (isApplicable(entry)) {
+                    entries.add(entry);
+                }
+            }
             Set<Pointer> removed = entries.stream()
                     .map(entry -> ((SwapPointer) entry.mutation()).removed())
                     .collect(Collectors.toSet());
-            if (!entries.stream().allMatch(this::isApplicable)
-                    || pointers.values().stream()
-                            .anyMatch(
-                                    pointer -> pointer.name().schema().equals(schema) && !removed.contains(pointer))) {
+            if (pointers.values().stream()
+                    .anyMatch(pointer -> pointer.name().schema().equals(schema) && !removed.contains(pointer))) {
                 return false;
             }
             entries.add(new Entry(
