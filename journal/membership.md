@@ -36,7 +36,7 @@ These came from reading its source.
 | Behavior | Consequence | Answer |
 |---|---|---|
 | It votes only if its own configuration has the candidate and itself | A member that missed a change blocks the election, although two of three run | `Votes` votes without Ratis, and fences earlier leaders |
-| A leaving member never stands | If it has the longest log, nobody gets its vote | It gets entries up to half an election timeout after the others. A slow follower and a leader's death in that window still need the leader back |
+| A leaving member never stands | If it has the longest log, nobody gets its vote | It gets only entries that a remaining follower has. A delay of half an election timeout [was not enough](bugs/leaving-member-has-longest-log.md) |
 | A server outside its configuration closes itself | The process would exit | The server is replaced |
 | A snapshot has no configuration, and `raft-meta.conf` no checksum | That file was deleted at each start | A checksummed copy |
 

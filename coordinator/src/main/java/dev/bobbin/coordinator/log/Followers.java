@@ -17,7 +17,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -37,6 +36,11 @@ final class Followers {
         R send() throws IOException;
     }
 
+    @FunctionalInterface
+    interface AppendCall {
+        AppendEntriesReplyProto send(AppendEntriesRequestProto request) throws IOException;
+    }
+
     private record Replication(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         /** Returns whether the entry before {@code nextIndex} is purged, so that a request cannot name its term. */
         boolean isPreviousEntryPurged(long nextIndex) {
@@ -54,22 +58,6 @@ final class Followers {
         IOException reportHigherTerm(long term) {
             var _ = leader.onFollowerTerm(follower, term);
             return new MemberLinks.CallFailedException("%s follows term %d".formatted(follower.getId(), term));
-        }
-
-        /**
-         * Ratis lets no leaving member stand for election. If its log were the longest, it would refuse every candidate that needs its vote.
-         * So it gets entries only once the others have committed them, or have had the time to.
-         */
-        void delayEntriesIfLeaving(AppendEntriesRequestProto request) {
-            RaftConfiguration configuration = division.getRaftConf();
-            if (request.getEntriesCount() > 0
-                    && configuration.getPreviousPeers().contains(follower.getPeer())
-                    && !configuration.getCurrentPeers().contains(follower.getPeer())) {
-                long lastIndex = request.getEntriesList().getLast().getIndex();
-                var _ = Polling.waitUntil(
-                        Duration.ofMillis(division.properties().minRpcTimeoutMs() / 2),
-                        () -> division.getRaftLog().getLastCommittedIndex() >= lastIndex);
-            }
         }
 
         /** Returns the reply of an empty follower, to which Ratis sends a snapshot. */
@@ -128,8 +116,7 @@ final class Followers {
         stoppedTerm = term;
     }
 
-    AppendEntriesReplyProto appendEntries(
-            RaftPeerId followerId, AppendEntriesRequestProto request, PeerCall<AppendEntriesReplyProto> call)
+    AppendEntriesReplyProto appendEntries(RaftPeerId followerId, AppendEntriesRequestProto request, AppendCall call)
             throws IOException {
         if (request.getLeaderTerm() <= stoppedTerm) {
             throw new MemberLinks.CallFailedException("This member has given up term " + stoppedTerm);
@@ -141,10 +128,9 @@ final class Followers {
         if (replication.isPreviousEntryPurged(follower.getNextIndex())) {
             return replication.requireSnapshot();
         }
-        replication.delayEntriesIfLeaving(request);
         AppendEntriesReplyProto reply;
         try {
-            reply = call.send();
+            reply = sendPermittedEntries(replication, request, call);
         } catch (MemberLinks.CallFailedException e) {
             if (replication.isPreviousEntryPurged(follower.getNextIndex())) {
                 return replication.requireSnapshot();
@@ -176,6 +162,46 @@ final class Followers {
             Uninterruptibles.sleepUninterruptibly(SNAPSHOT_RETRY_DELAY);
             throw e;
         }
+    }
+
+    /**
+     * Ratis lets no leaving member stand for election. If its log were the longest, it would refuse every candidate that needs its vote.
+     * So it gets only entries that a remaining follower has. That prevents no commit, since each needs such a follower too.
+     */
+    private AppendEntriesReplyProto sendPermittedEntries(
+            Replication replication, AppendEntriesRequestProto request, AppendCall call) throws IOException {
+        RaftServer.Division division = replication.division();
+        if (request.getEntriesCount() == 0
+                || division.getRaftConf()
+                        .getCurrentPeers()
+                        .contains(replication.follower().getPeer())) {
+            return call.send(request);
+        }
+        long lastIndex = request.getEntriesList().getLast().getIndex();
+        if (Polling.waitUntil(
+                Duration.ofMillis(division.properties().minRpcTimeoutMs() / 4),
+                () -> getRemainingMatchIndex(division) >= lastIndex)) {
+            return call.send(request);
+        }
+        long firstIndex = request.getEntries(0).getIndex();
+        int entryCount = Math.clamp(getRemainingMatchIndex(division) + 1 - firstIndex, 0, request.getEntriesCount());
+        AppendEntriesReplyProto reply = call.send(request.toBuilder()
+                .clearEntries()
+                .addAllEntries(request.getEntriesList().subList(0, entryCount))
+                .build());
+        // The reply to a request without entries names the end of the follower's log, which the leader has not
+        // verified.
+        return reply.getResult() == AppendResult.SUCCESS
+                ? reply.toBuilder().setNextIndex(firstIndex + entryCount).build()
+                : reply;
+    }
+
+    /** Returns the highest index that is committed, or that a follower of the latest configuration has. */
+    private long getRemainingMatchIndex(RaftServer.Division division) {
+        Map<RaftPeerId, Long> matchIndexes = getMatchIndexes();
+        return division.getRaftConf().getCurrentPeers().stream()
+                .map(peer -> matchIndexes.getOrDefault(peer.getId(), INVALID_LOG_INDEX))
+                .reduce(division.getRaftLog().getLastCommittedIndex(), Math::max);
     }
 
     private Replication getReplication(RaftPeerId followerId) throws IOException {

@@ -143,7 +143,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         return followers.appendEntries(
                 getTargetId(header),
                 request,
-                () -> AppendEntriesReplyProto.parseFrom(callPeer(header, Operation.APPEND_ENTRIES, request)));
+                permitted -> AppendEntriesReplyProto.parseFrom(callPeer(header, Operation.APPEND_ENTRIES, permitted)));
     }
 
     @Override

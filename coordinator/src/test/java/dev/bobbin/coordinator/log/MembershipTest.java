@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.bobbin.coordinator.api.MembershipService.ChangeRefusedException;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.rpc.membership.CoordinatorList;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest extends MembershipTestBase {
     @Test
@@ -37,6 +40,22 @@ class MembershipTest extends MembershipTestBase {
                     () -> removed.findProblem().orElse("").contains("is not among the members"));
         }
         assertThat(commitNames(20)).isIn(3, 4, 5);
+    }
+
+    @Test
+    @ExpectedFailure("node-misses-replaced-coordinators")
+    void nodeFindsTheMembersAfterAllThatItKnowsHaveStopped() throws IOException {
+        for (int index = 0; index < 3; index++) {
+            cluster.start(index + 3);
+            changeMembers(index + 3, index);
+        }
+        cluster.stop(0, 1, 2);
+        cluster.start(6);
+
+        assertThat(Polling.waitUntil(
+                        Duration.ofSeconds(2),
+                        () -> cluster.getMember(6).discovery.getList().containsAddress(cluster.getAddress(3))))
+                .isTrue();
     }
 
     @Test
@@ -82,6 +101,40 @@ class MembershipTest extends MembershipTestBase {
         waitUntil("the added member leads", () -> cluster.getMember(3).leadingTerm >= 0);
         commitNames(1);
         cluster.isolatedIndexes.clear();
+    }
+
+    /** @param joint whether the entry is the first of the change, with both configurations, or the last */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void leaderIsElectedIfOnlyTheLeavingMemberWasReachableForAnEntryOfTheChange(boolean joint) throws IOException {
+        int leaderIndex = commitNames(1);
+        int leavingIndex = (leaderIndex + 1) % 3;
+        List<Integer> slowIndexes = List.of((leaderIndex + 2) % 3, 3);
+        cluster.start(3);
+        cluster.beforeRequest = message -> {
+            if (hasConfigurationEntry(message, joint)) {
+                cluster.isolatedIndexes.addAll(slowIndexes);
+            }
+        };
+        waitUntil("the entry is sent", () -> tryChange(3, leavingIndex) || !cluster.isolatedIndexes.isEmpty());
+        waitUntil("the leader has stepped down", () -> cluster.findLeader().isEmpty());
+        cluster.stop(leaderIndex);
+        cluster.beforeRequest = _ -> {};
+        cluster.isolatedIndexes.clear();
+
+        assertThat(commitNames(1)).isNotEqualTo(leaderIndex);
+
+        cluster.start(leaderIndex);
+        changeMembers(3, leavingIndex);
+    }
+
+    /** Returns whether {@code message} has an entry that adds the member 3. */
+    private boolean hasConfigurationEntry(RaftMessage message, boolean joint) {
+        String addedId = Members.createAddedMember(cluster.getAddress(3)).id();
+        return streamConfigurationEntries(message)
+                .filter(entry -> (entry.getOldPeersCount() > 0) == joint)
+                .flatMap(entry -> entry.getPeersList().stream())
+                .anyMatch(peer -> peer.getId().toStringUtf8().equals(addedId));
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.bobbin.coordinator.log;
 
 import static dev.bobbin.coordinator.TestSupport.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.bobbin.coordinator.api.MembershipService.ChangeRefusedException;
 import dev.bobbin.coordinator.api.MembershipService.Progress;
@@ -15,6 +16,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +100,16 @@ abstract class MembershipTestBase {
         } catch (ChangeRefusedException _) {
             return false;
         }
+    }
+
+    static Stream<RaftConfigurationProto> streamConfigurationEntries(RaftMessage message) {
+        return message instanceof RaftMessage.Call call && call.operation() == RaftMessage.Operation.APPEND_ENTRIES
+                ? assertDoesNotThrow(() -> AppendEntriesRequestProto.parseFrom(call.request()))
+                        .getEntriesList()
+                        .stream()
+                        .filter(LogEntryProto::hasConfigurationEntry)
+                        .map(LogEntryProto::getConfigurationEntry)
+                : Stream.empty();
     }
 
     private Optional<NodeAddress> findAddress(int index) {

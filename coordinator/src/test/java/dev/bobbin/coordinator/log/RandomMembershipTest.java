@@ -4,12 +4,9 @@ import static dev.bobbin.coordinator.TestSupport.waitUntil;
 
 import com.google.common.collect.Iterables;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -49,7 +46,8 @@ class RandomMembershipTest extends MembershipTestBase {
             int victimIndex = victimIndexes[random.nextInt(victimIndexes.length)];
             AtomicInteger remainingCount = new AtomicInteger(random.nextInt(1, 7));
             cluster.beforeRequest = message -> {
-                if (hasConfigurationEntry(message) && remainingCount.decrementAndGet() == 0) {
+                if (streamConfigurationEntries(message).findAny().isPresent()
+                        && remainingCount.decrementAndGet() == 0) {
                     cluster.isolatedIndexes.add(victimIndex);
                 }
             };
@@ -59,17 +57,6 @@ class RandomMembershipTest extends MembershipTestBase {
             changeMembers(addedIndex, removedIndex);
             commitNames(1);
             awaitMembers();
-        }
-    }
-
-    private static boolean hasConfigurationEntry(RaftMessage message) {
-        try {
-            return message instanceof RaftMessage.Call call
-                    && call.operation() == RaftMessage.Operation.APPEND_ENTRIES
-                    && AppendEntriesRequestProto.parseFrom(call.request()).getEntriesList().stream()
-                            .anyMatch(LogEntryProto::hasConfigurationEntry);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 
