@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.bobbin.core.result.BoundedText;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.geospatial.value.Geometries;
 import dev.bobbin.geospatial.value.GeometryErrors;
 import dev.bobbin.geospatial.value.GeometryValue;
@@ -31,6 +32,9 @@ import tools.jackson.databind.json.JsonMapper;
 public final class GeometryTexts {
     private static final int MAX_DEPTH = 200;
     private static final int MAX_VERTEX_COUNT = 1 << 20;
+    private static final long BYTES_PER_ELEMENT = 40;
+    private static final long BYTES_PER_CONTAINER = 120;
+    private static final CharMatcher CONTAINER_STARTS = CharMatcher.anyOf("([{:<");
     private static final Pattern SRID_PREFIX =
             Pattern.compile("\\s*SRID\\s*=\\s*([^;\\s]*)\\s*;", Pattern.CASE_INSENSITIVE);
     private static final Pattern TEXT_AFTER_EMPTY =
@@ -39,15 +43,18 @@ public final class GeometryTexts {
 
     private GeometryTexts() {}
 
-    /** A parsed vertex takes many times the size of its text, so the limit on a geometry's size comes too late. */
-    private static void checkVertexCount(String text, int commasPerVertex) {
-        if (CharMatcher.is(',').countIn(text) / commasPerVertex > MAX_VERTEX_COUNT) {
+    /** Parsed text takes many times its size, so the limit on a geometry's size comes too late. */
+    private static void checkParsedSize(String text, int commasPerVertex) {
+        long commaCount = CharMatcher.is(',').countIn(text);
+        if (commaCount / commasPerVertex > MAX_VERTEX_COUNT) {
             throw GeometryErrors.create("The geometry exceeds the limit of %d vertices", MAX_VERTEX_COUNT);
         }
+        ThreadControl.checkArraySize(
+                BYTES_PER_ELEMENT * commaCount + BYTES_PER_CONTAINER * CONTAINER_STARTS.countIn(text));
     }
 
     public static Geometry parseWkt(String text) {
-        checkVertexCount(text, 1);
+        checkParsedSize(text, 1);
         int depth = 0;
         for (int i = 0; i < text.length(); i++) {
             char character = text.charAt(i);
@@ -93,7 +100,7 @@ public final class GeometryTexts {
     }
 
     public static Geometry parseGeoJson(String text) {
-        checkVertexCount(text, 2);
+        checkParsedSize(text, 2);
         String type;
         try {
             // Jackson limits the nesting.
@@ -145,7 +152,7 @@ public final class GeometryTexts {
     }
 
     public static Geometry parseKml(String text) {
-        checkVertexCount(text, 2);
+        checkParsedSize(text, 2);
         // Without a document type there are no entities, which could name files or URLs.
         if (text.contains("<!DOCTYPE")
                 || Iterables.size(Splitter.on("MultiGeometry").split(text)) > 2 * MAX_DEPTH + 1) {

@@ -1,8 +1,10 @@
 package dev.bobbin.geospatial.format;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.geospatial.value.Geometries;
 import dev.bobbin.geospatial.value.GeometryValue;
 import dev.bobbin.geospatial.value.WkbEncoder;
@@ -79,5 +81,16 @@ class GeometryTextsTest {
                             .getCoordinate())
                     .isEqualTo(vertex);
         }
+    }
+
+    @Test
+    void checksTheMemoryOfNestedArraysBeforeItParsesThem() {
+        String text = "{\"type\": \"Point\", \"coordinates\": [1, 2], \"x\": [" + "[[[[[[[[[[]]]]]]]]]],".repeat(20_000)
+                + "1]}";
+        ThreadControl smallHeap =
+                new ThreadControl(() -> {}, sizeBytes -> checkState(sizeBytes < 16 << 20, "Needs %s bytes", sizeBytes));
+
+        assertThatThrownBy(() -> smallHeap.call(() -> GeometryTexts.parseGeoJson(text)))
+                .hasMessageContaining("Needs");
     }
 }
