@@ -51,6 +51,8 @@ final class Attempt {
     private final AtomicReference<@Nullable CpuScheduler> permitSource = new AtomicReference<>();
     private volatile boolean cancelled;
     private volatile boolean evicted;
+    private volatile boolean hasYielded;
+    private volatile boolean lostPermit;
     private volatile boolean waitsForStorage;
     private volatile boolean sharesHeap;
     private volatile double progress;
@@ -156,7 +158,26 @@ final class Attempt {
 
     void acquireCpuPermit(CpuScheduler cpu) {
         cpu.acquire(getPriority()).join();
+        hasYielded = true;
+        lostPermit = false;
         permitSource.set(cpu);
+    }
+
+    /** Records a yield point, and returns whether {@link #revokePermitUnlessYielded} has taken the permit. */
+    boolean recordYield() {
+        if (!hasYielded) {
+            hasYielded = true;
+        }
+        return lostPermit;
+    }
+
+    /** Lets other attempts compute beside one that has reached no yield point since the previous call, as in a loop of a library. */
+    void revokePermitUnlessYielded() {
+        if (!hasYielded && permitSource.get() != null) {
+            releaseCpuPermit();
+            lostPermit = true;
+        }
+        hasYielded = false;
     }
 
     /** Releases the permit if the attempt holds one. The worker does so for a thread that is stuck. */

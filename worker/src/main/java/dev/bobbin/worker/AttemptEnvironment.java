@@ -160,7 +160,9 @@ final class AttemptEnvironment implements TaskEnvironment, AutoCloseable {
         boolean straggles = faults.straggles() && sharedWorkDepth == 0;
         long timeSliceNanos =
                 straggles ? CpuScheduler.SHORT_TIME_SLICE_NANOS : cpu.getTimeSliceNanos(attempt.getPriority());
-        if (sliceNanos >= timeSliceNanos || !cpu.equals(attempt.getResources().cpu())) {
+        if (attempt.recordYield()
+                || sliceNanos >= timeSliceNanos
+                || !cpu.equals(attempt.getResources().cpu())) {
             long delayNanos = straggles ? sliceNanos * (FaultInjector.STRAGGLER_SLOWDOWN - 1) : 0;
             var _ = runWithoutCpu(() -> delayNanos == 0
                     || attempt.waitFor(new CompletableFuture<Boolean>()

@@ -23,10 +23,11 @@ final class StuckAttempts {
         availableBytes = info.taskMemoryBytes() * info.threadCount();
     }
 
-    /** Counts a heartbeat, and returns those of {@code runningAttempts} that now lose their slots. */
+    /** Counts a heartbeat, and returns those of {@code runningAttempts} that now lose their slots. One without a yield point loses its CPU permit. */
     List<Attempt> selectAttempts(List<Attempt> runningAttempts) {
         List<Attempt> selected = new ArrayList<>();
         for (Attempt attempt : runningAttempts) {
+            attempt.revokePermitUnlessYielded();
             if (attempt.isCancelled() && heartbeatCounts.merge(attempt, 1, Integer::sum) >= TIMEOUT_HEARTBEAT_COUNT) {
                 long sizeBytes = Math.clamp(
                         attempt.getAllocatedBytes(), 0, attempt.getStage().getTaskMemoryBytes());

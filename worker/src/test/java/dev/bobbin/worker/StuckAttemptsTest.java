@@ -18,13 +18,16 @@ import dev.bobbin.core.session.Session;
 import dev.bobbin.plan.node.Values;
 import dev.bobbin.plan.stage.Fragment;
 import dev.bobbin.plan.stage.StageOutput;
+import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.rpc.RpcTransport;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spool.client.SpoolClient;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -47,25 +50,12 @@ class StuckAttemptsTest {
     @Test
     void canceledAttemptThatNeverReturnsLosesItsSlot(@TempDir Path directory) {
         AtomicInteger startedCount = new AtomicInteger();
-        AttemptResources resources = new AttemptResources(new SpoolClient(transport), new CpuScheduler(1));
-        Worker worker = new Worker(
-                new WorkerContext(
-                        new WorkerInfo("w1", "r1", "127.0.0.1", 0, 1, MEMORY_BYTES, MEMORY_BYTES),
-                        Catalogs.of(Map.of()),
-                        resources,
-                        resources,
-                        new FaultInjector(0, 0, Optional.empty()),
-                        new SpillQuota(directory, MEMORY_BYTES),
-                        Optional::empty),
-                (_, _) -> startedCount.incrementAndGet());
-        Fragment fragment =
-                new Fragment(new Values(List.of(), List.of()), List.of(), new StageOutput.Single(), MEMORY_BYTES);
-        StageDescriptor stage = new StageDescriptor(
-                RecordCodec.encode(fragment), Session.of("test", null, null, 0), Map.of(), Map.of());
+        Worker worker = new Worker(createContext(directory), (_, _) -> startedCount.incrementAndGet());
+
         StartAttempt stuck = createStartCommand(0);
         Stream.of(
                         new AnnounceLeader(1, LOG_ID),
-                        new DefineStage(1, QUERY_ID, 0, RecordCodec.encode(stage)),
+                        new DefineStage(1, QUERY_ID, 0, encodeStage()),
                         stuck,
                         new CancelAttempts(1, List.of(stuck.attemptId())),
                         createStartCommand(1))
@@ -75,6 +65,53 @@ class StuckAttemptsTest {
             worker.sendHeartbeat();
         }
         assertThat(startedCount).as("the started attempts").hasValue(2);
+    }
+
+    @Test
+    void attemptWithoutAYieldPointLosesItsPermitUntilItsNextOne(@TempDir Path directory) throws IOException {
+        WorkerContext context = createContext(directory);
+        CpuScheduler cpu = context.shortResources().cpu();
+        Attempt attempt = new Attempt(context, createStartCommand(0), new WorkerStage(encodeStage()));
+        StuckAttempts stuckAttempts = new StuckAttempts(context.info());
+        try (AttemptEnvironment environment = new AttemptEnvironment(
+                context,
+                attempt,
+                new TaskInputs(Map.of(), Map.of(), 0),
+                context.faultInjector().chooseFaults(attempt.getId()),
+                () -> {})) {
+            CompletableFuture<Void> otherPermit = cpu.acquire(AttemptPriority.SHORT);
+            for (int count = 0; count < 3; count++) {
+                environment.yieldIfNeeded();
+                assertThat(stuckAttempts.selectAttempts(List.of(attempt))).isEmpty();
+            }
+            assertThat(otherPermit).isNotDone();
+
+            assertThat(stuckAttempts.selectAttempts(List.of(attempt))).isEmpty();
+            assertThat(otherPermit).isDone();
+
+            cpu.release();
+            environment.yieldIfNeeded();
+            assertThat(cpu.acquire(AttemptPriority.SHORT)).isNotDone();
+        }
+    }
+
+    private WorkerContext createContext(Path directory) {
+        AttemptResources resources = new AttemptResources(new SpoolClient(transport), new CpuScheduler(1));
+        return new WorkerContext(
+                new WorkerInfo("w1", "r1", "127.0.0.1", 0, 1, MEMORY_BYTES, MEMORY_BYTES),
+                Catalogs.of(Map.of()),
+                resources,
+                resources,
+                new FaultInjector(0, 0, Optional.empty()),
+                new SpillQuota(directory, MEMORY_BYTES),
+                Optional::empty);
+    }
+
+    private static byte[] encodeStage() {
+        Fragment fragment =
+                new Fragment(new Values(List.of(), List.of()), List.of(), new StageOutput.Single(), MEMORY_BYTES);
+        return RecordCodec.encode(new StageDescriptor(
+                RecordCodec.encode(fragment), Session.of("test", null, null, 0), Map.of(), Map.of()));
     }
 
     private static StartAttempt createStartCommand(int taskIndex) {
