@@ -8,7 +8,8 @@
   is removed. Otherwise the table gets no further condition.
 - **Failed attempts:** None was run. A barrier that admits nothing was rejected, since a view that joins a large Iceberg table with PostgreSQL would
   lose its pruning.
-- **Still open:** An unreadable value in a hidden row still fails every query of its column, whatever the conditions. Deferring that error needs an
-  error flag from the scan through the whole view. A damaged or mismatched file can fail depending on the conditions too; not tested.
-- **Cost:** Below a rule that is not pushed down, a lookup reads the whole table.
-- **Test:** `PostgresCatalogIT.aFailureDoesNotShowWhetherAHiddenRowMatches`. `anUnreadableValueOfAHiddenRowFailsNoQuery` is expected to fail.
+- **Second fix:** An unreadable value in a hidden row still failed every query of its column. Below a barrier, the scan now returns NULL and a flag for it, and
+  `ScanErrorDeferral` raises the error above the barrier. A value that the rule itself compares in the engine still fails, since it decides whether its row is hidden.
+- **Cost:** Below a rule that is not pushed down, a lookup reads the whole table, and its dates, times, decimals, arrays and JSON values are decoded twice.
+- **Test:** `PostgresCatalogIT.aFailureDoesNotShowWhetherAHiddenRowMatches`. Also `anUnreadableValueOfAHiddenRowFailsNoQuery` and
+  `anUnreadableValueOfAVisibleRowFailsTheQuery`.

@@ -3,6 +3,7 @@
 - **Found by:** An independent tester of the Delta Lake connector, on real clusters of 0.4.0. For Iceberg it was a known issue.
 - **Symptom:** After a data file on S3 was replaced with one of the same size, queries returned the old sum. Cached footers and equality deletes were stale on local disks too.
 - **Cause:** These formats record no ETag, so the caches' keys had only the size and the import.
-- **Fix:** A worker takes the ETag from its read of the footer, and the data cache's key has it. `FooterCache.getCurrentFile` verifies a cached footer's version once for each scan of a task. A Delta split has the hash of the footer that planning used, and fails with `FILE_CHANGED` if the file has another. The coordinator does not verify its own footers, which would take up to 2,000 requests for each query, so pruning and row counts still describe the original file, as the table's metadata does. That part is open, and was rejected by reasoning, not built.
-- **Cost:** Not timed. One `HEAD` request for each task and file whose footer the worker has cached; a first read has no further request. The `plan` format changes.
-- **Test:** `DataCacheIT.anOverwrittenIcebergDataFileIsReadAgain`, `ReimportedFileTest` and `DeltaCatalogTest`, whose `doesNotPruneByTheFooterOfAnOverwrittenFile` is expected to fail.
+- **Fix:** A worker takes the ETag from its read of the footer, and the data cache's key has it. `FooterCache.getCurrentFile` verifies a cached footer's version once for each scan of a task. A Delta split has the hash of the footer that planning used, and fails with `FILE_CHANGED` if the file has another. The coordinator verifies the versions of its cached footers once for each query, and rebuilds a file set that has a changed one.
+- **Failed attempts:** The first fix left the coordinator's footers unverified, so pruning and `count(*)` described the earlier file. Planning only from the log was rejected, since a coordinator without a cache would then be wrong too. A listing in place of the single requests was rejected, since it includes all files that no `VACUUM` has removed.
+- **Cost:** Not timed. One `HEAD` request for each task and file whose footer the worker has cached; a first read has no further request. The coordinator sends up to 2,000 parallel `HEAD` requests for each table and query, also for the files that it then prunes. The `plan` format changes.
+- **Test:** `DataCacheIT.anOverwrittenIcebergDataFileIsReadAgain`, `ReimportedFileTest` and `DeltaCatalogTest`.

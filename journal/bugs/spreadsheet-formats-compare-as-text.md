@@ -7,6 +7,6 @@
   each use of its order with the cause and the declaration.
 - **Failed attempts:** None was run. Refusing every read would break the documented `CAST(replace(...))`, and `SELECT *`. Converting the values would
   guess between day and month.
-- **Still open:** A row of units is still a row, as the manual says, and a copy of the column in another table is ordinary text.
+- **Still open:** A row of units is still a row, as the manual says.
 - **Cost:** Up to five regular expressions for each inspected cell, until its column has ordinary text; not timed.
 - **Test:** `TextOrderTest`.

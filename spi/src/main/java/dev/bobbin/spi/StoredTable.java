@@ -8,6 +8,7 @@ import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.spi.split.SplitSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Cached {@code TableContents}, bound to the session of one query. */
@@ -78,8 +79,8 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
     }
 
     @Override
-    public Optional<String> findOrderError(Column column) {
-        return contents.findOrderError(column);
+    public Map<List<Integer>, String> getOrderErrors(Column column) {
+        return contents.getOrderErrors(column);
     }
 
     @Override

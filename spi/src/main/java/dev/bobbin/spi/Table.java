@@ -1,5 +1,6 @@
 package dev.bobbin.spi;
 
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Pushdown;
@@ -16,7 +17,22 @@ import java.util.Optional;
  * lists the splits last. A table that results from an offer has it in its handle, from {@link TableHandle#withPushdown}.
  */
 public interface Table extends TableDescription {
+    /** A table of the same catalog. */
+    record Ancestor(String schema, String table) {}
+
+    /**
+     * Two columns that a scan reads without an error in place of another.
+     *
+     * @param value NULL for an unreadable value, for which {@code isUnreadable} is true
+     */
+    record DeferredColumn(Column value, Column isUnreadable, StandardErrorCode errorCode, String message) {}
+
     TableHandle getHandle();
+
+    /** Returns the tables of which this one is a partition or a child at any depth. Their access rules limit it too. */
+    default List<Ancestor> listAncestors() {
+        return List.of();
+    }
 
     /**
      * Returns whether two scans of the handle may differ. The planner then reads all such tables of the catalog in one task, and saves its output. The
@@ -32,6 +48,11 @@ public interface Table extends TableDescription {
      */
     default boolean canHaveUnreadableValues() {
         return false;
+    }
+
+    /** Lets the engine raise the error of an {@linkplain #canHaveUnreadableValues unreadable value} only for a row that the user may see. */
+    default Optional<DeferredColumn> findDeferredColumn(Column column) {
+        return Optional.empty();
     }
 
     /** Applies those conjuncts that the connector evaluates exactly as the engine does, and without an error. */

@@ -6,6 +6,7 @@ import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchBuilder;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The columns and statistics of one version of a table. Equal data gives equal results from every method. Statistics may be loaded when they are first requested. */
@@ -70,9 +71,12 @@ public interface TableDescription {
         return Optional.empty();
     }
 
-    /** Returns the cause and the remedy if a query must not order by {@code column}, because its inferred type would misorder its values. */
-    default Optional<String> findOrderError(Column column) {
-        return Optional.empty();
+    /**
+     * Returns the cause and the remedy for each part of {@code column} that a query must not order by, because its inferred type would misorder its
+     * values. A key has the indexes of the row fields that lead to the part; the elements of an array and the values of a map add none.
+     */
+    default Map<List<Integer>, String> getOrderErrors(Column column) {
+        return Map.of();
     }
 
     /** Returns up to a few thousand rows from across the table, which stay valid. The same rows serve all columns. */

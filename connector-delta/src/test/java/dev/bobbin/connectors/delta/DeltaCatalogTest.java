@@ -21,7 +21,6 @@ import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableVersion;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
@@ -230,10 +229,46 @@ class DeltaCatalogTest {
     @Test
     void aFileThatWasOverwrittenAfterPlanningReadItsFooterIsAnError() throws IOException {
         table.setSchema("long").addFile("a.parquet", "1", "SELECT 1 AS value").commitVersion(0);
-        assertThat(readRows()).hasSize(1);
+        Table planned = Scans.getTable(catalog, "s", "t");
+        assertThat(Scans.readRows(catalog, planned)).hasSize(1);
         DuckDb.writeParquet(table.resolveFile("a.parquet"), "SELECT 2 AS value", "");
 
-        assertThatThrownBy(this::readRows).hasMessageContaining("a.parquet was overwritten");
+        assertThatThrownBy(() -> Scans.readRows(catalog, planned)).hasMessageContaining("a.parquet was overwritten");
+        assertThat(readRows()).containsExactly(List.of(Value.of(2), Value.of(1)));
+    }
+
+    /** Spark's legacy time parser policy wrote these bounds for the values. */
+    @ParameterizedTest
+    @CsvSource({
+        "timestamp, 1849-12-31T16:07:02.000-08:00, 1850-01-01T00:00:00Z",
+        "date, 1582-10-15, 1582-10-10",
+        "date, 0006-01-01, -0005-01-01"
+    })
+    void doesNotPruneByTheEarlyBoundsOfALegacyCalendar(String type, String bound, String value) throws IOException {
+        table.setSchema(type);
+        String statistics =
+                "{\"minValues\": {\"Value\": \"%1$s\"}, \"maxValues\": {\"Value\": \"%1$s\"}}".formatted(bound);
+        IntStream.range(0, 2001).forEach(index -> table.addReference("file-" + index, 99, "1", statistics));
+        table.commitVersion(0);
+        Table all = Scans.getTable(catalog, "s", "t");
+        Type valueType = all.getColumns().getFirst().type();
+        Expression filter = TestPredicates.compare(
+                Operators.EQUAL,
+                0,
+                valueType,
+                DeltaTypes.parseValue(valueType, value).orElseThrow());
+        assertThat(all.listSplits(all.getColumns(), filter).size()).isEqualTo(2001);
+    }
+
+    @Test
+    void aVersionIsNeverEarlierThanItsPredecessor() throws IOException {
+        Files.setLastModifiedTime(table.setSchema("long").commitVersion(0), FileTime.fromMillis(1000));
+        Files.setLastModifiedTime(
+                table.addFile("a.parquet", "1", "SELECT 1 AS value").commitVersion(1), FileTime.fromMillis(5000));
+        Files.setLastModifiedTime(
+                table.addFile("b.parquet", "1", "SELECT 2 AS value").commitVersion(2), FileTime.fromMillis(2000));
+        assertThat(LongStream.of(1999, 3000, 5000, 5001, 9000).map(millis -> countRows(new TableVersion.AsOf(millis))))
+                .containsExactly(0L, 0L, 1L, 2L, 2L);
     }
 
     @Test
@@ -255,7 +290,6 @@ class DeltaCatalogTest {
     }
 
     @Test
-    @ExpectedFailure("replaced-delta-file-stays-cached")
     void doesNotPruneByTheFooterOfAnOverwrittenFile() throws IOException {
         table.setSchema("long").addFile("a.parquet", "1", "SELECT 1 AS value").commitVersion(0);
         assertThat(readRows()).hasSize(1);

@@ -29,7 +29,7 @@ record TextFileTable(
         List<Column> columns,
         boolean infersColumns,
         Map<String, TextColumn> sampledColumns,
-        Map<String, String> orderErrors,
+        Map<String, Map<List<Integer>, String>> orderErrors,
         TableDirectory directory,
         List<TextFormat.FileHead> files,
         UnreadableFiles unreadableFiles,
@@ -69,8 +69,8 @@ record TextFileTable(
     }
 
     @Override
-    public Optional<String> findOrderError(Column column) {
-        return Optional.ofNullable(orderErrors.get(column.name()));
+    public Map<List<Integer>, String> getOrderErrors(Column column) {
+        return orderErrors.getOrDefault(column.name(), Map.of());
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.files;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.serialization.RecordCodec;
@@ -72,6 +73,7 @@ final class TextFormat implements TableFormat {
      * The result of inspecting the first rows of a file.
      *
      * @param pathColumns the partition keys that these rows lack
+     * @param sampleEndOffset an offset after these rows, or 0 if one is too large for the sample
      * @param complete whether they are all of its rows
      */
     record FileHead(
@@ -79,6 +81,7 @@ final class TextFormat implements TableFormat {
             @Nullable InspectedBytes inspectedBytes,
             List<String> pathColumns,
             int inspectedRowCount,
+            long sampleEndOffset,
             long estimatedRowCount,
             boolean complete) {}
 
@@ -124,7 +127,7 @@ final class TextFormat implements TableFormat {
         boolean complete = heads.stream().allMatch(FileHead::complete);
         Map<String, Type> types = new LinkedHashMap<>();
         Map<String, TextColumn> sampledColumns = new HashMap<>();
-        Map<String, String> orderErrors = new HashMap<>();
+        Map<String, Map<List<Integer>, String>> orderErrors = new HashMap<>();
         inspection.columns().forEach((name, inference) -> {
             TextColumn column = inference.toColumn(name, complete);
             Type type = inference.getType(complete);
@@ -135,19 +138,27 @@ final class TextFormat implements TableFormat {
             if (!column.equals(TextColumn.of(name, type, true))) {
                 sampledColumns.put(name, column);
             }
-            inference
-                    .findTextCause(complete)
-                    .ifPresent(cause -> orderErrors.put(
-                            name,
-                            "it is read as text because it has %s. Convert it in the query, or declare its type in %s, as varchar to compare the text"
-                                    .formatted(cause, TextOptions.DECLARATION_FILE_NAME)));
+            orderErrors.put(
+                    name,
+                    Maps.transformValues(
+                            inference.listTextCauses(complete),
+                            cause ->
+                                    "it is read as text because it has %s. Convert it in the query, or declare its type in %s, as varchar to compare the text"
+                                            .formatted(cause, TextOptions.DECLARATION_FILE_NAME)));
         });
         List<Column> columns = declaration.resolveColumns(types, Lists.transform(files, directory::getPartition));
         TableDirectory table = directory.withHiddenColumns(columns);
-        TableSampler sampler = new TableSampler(heads.size(), index -> {
-            FileHead head = heads.get(index);
+        List<FileHead> sampledHeads =
+                heads.stream().filter(head -> head.sampleEndOffset() > 0).toList();
+        TableSampler sampler = new TableSampler(sampledHeads.size(), index -> {
+            FileHead head = sampledHeads.get(index);
             TextSplit split = new TextSplit(
-                    directory.toDataFile(head.entry()), null, RowRange.ALL, head.pathColumns(), Map.of(), false);
+                    directory.toDataFile(head.entry()),
+                    null,
+                    new RowRange(0, head.sampleEndOffset()),
+                    head.pathColumns(),
+                    Map.of(),
+                    false);
             return new TableSampler.Part(
                     head.inspectedRowCount(),
                     column -> openFile(table, new TextFile(storage, head.entry()), split, List.of(column)));
@@ -204,7 +215,8 @@ final class TextFormat implements TableFormat {
 
     private Inspection inspectFile(TableDirectory directory, FileEntry entry, int rowLimit, boolean infersColumns) {
         PartitionPath partition = directory.getPartition(entry);
-        try (TextFile file = new TextFile(storage, entry)) {
+        try (LargeRowPermit permit = new LargeRowPermit();
+                TextFile file = new TextFile(storage, entry, permit::acquire)) {
             TextRecords records = openRecords(file, directory.options(), partition, RowRange.ALL);
             Map<String, TypeInference> seen = new LinkedHashMap<>();
             int rowCount = 0;
@@ -235,6 +247,7 @@ final class TextFormat implements TableFormat {
                                     : null,
                             pathColumns,
                             rowCount,
+                            permit.isHeld() ? 0 : file.getOffset(),
                             Math.round(rowCount / file.getReadFraction()),
                             complete),
                     columns,

@@ -219,6 +219,17 @@ class OrcReaderTest {
         assertThat(readUnprunedRows(catalog, table, 0, Value.of(4))).isEmpty();
     }
 
+    /** Spark wrote the file on Java 17, whose EST has a fixed offset. */
+    @Test
+    void readsTimestampsOfTheWriterZoneEst() throws IOException {
+        Catalog catalog = createCatalogWithResource("spark-zone-est.orc");
+        assertThat(Scans.readRows(catalog, Scans.getTable(catalog, "s", "t"), "t")
+                        .subList(0, 2))
+                .isEqualTo(Stream.of("1900-06-01T12:00:00Z", "2020-06-01T12:00:00Z")
+                        .map(text -> List.of(Value.of(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(text)))))
+                        .toList());
+    }
+
     @Test
     void readsTrinosTimestampsBefore1970() throws IOException {
         Catalog catalog = createCatalogWithResource("trino-early-timestamps.orc");

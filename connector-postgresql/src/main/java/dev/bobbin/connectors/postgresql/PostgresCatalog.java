@@ -37,9 +37,16 @@ record PostgresCatalog(String name, PostgresDatabase database, PostgresTypes typ
 
     @Override
     public Optional<Table> findTable(Session session, String schema, String table) {
-        return queryMetadata(metadata -> metadata.findTable(schema, table))
-                .map(found -> new PostgresTable(
-                        this, new TableHandle(name, schema, table, RecordCodec.encode(found.relation()))));
+        return queryMetadata(metadata -> {
+            Optional<PostgresRelation> found =
+                    metadata.findTable(schema, table).map(PostgresMetadata.Description::relation);
+            return found.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new PostgresTable(
+                            this,
+                            new TableHandle(name, schema, table, RecordCodec.encode(found.get())),
+                            metadata.listAncestors(found.get().sqlName())));
+        });
     }
 
     @Override

@@ -1,9 +1,7 @@
 package dev.bobbin.connectors.postgresql;
 
 import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.Column;
-import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
@@ -23,6 +21,8 @@ final class PostgresCursor {
 
     private final Pushdown.Member member;
     private final List<PostgresValues.ValueReader> readers;
+    private final int[] sourceIndexes;
+    private final int selectedCount;
     private final boolean hasFillers;
     private final int maxFetchRowCount;
     private final ResultSet rows;
@@ -32,10 +32,16 @@ final class PostgresCursor {
     /** The statement is closed at the end of its rows, or with {@code connection}. */
     PostgresCursor(Connection connection, Pushdown.Member member, long fetchBytes) throws SQLException {
         this.member = member;
-        readers = member.columns().stream()
+        PostgresQuery query = PostgresQuery.create(member.table());
+        List<Column> sources =
+                member.columns().stream().map(query::getStoredColumn).toList();
+        List<Column> selected = sources.stream().distinct().toList();
+        selectedCount = selected.size();
+        sourceIndexes = sources.stream().mapToInt(selected::indexOf).toArray();
+        readers = sources.stream()
                 .map(column -> PostgresValues.createReader(column.type()))
                 .toList();
-        PostgresFetchPlan plan = PostgresFetchPlan.create(PostgresQuery.create(member.table()), member.columns());
+        PostgresFetchPlan plan = PostgresFetchPlan.create(query, selected);
         hasFillers = plan.hasFillers();
         maxFetchRowCount = Math.clamp(fetchBytes / plan.rowBytes(), 1, 4 * Batch.TARGET_ROW_COUNT);
         Statement statement = connection.createStatement();
@@ -67,7 +73,7 @@ final class PostgresCursor {
         while (!isExhausted && rows.next()) {
             fetchedRowCount++;
             rows.setFetchSize((int) Math.min(FIRST_FETCH_ROW_COUNT * fetchedRowCount, maxFetchRowCount));
-            if (!hasFillers || rows.getLong(readers.size() + 1) == 0) {
+            if (!hasFillers || rows.getLong(selectedCount + 1) == 0) {
                 return true;
             }
         }
@@ -76,21 +82,22 @@ final class PostgresCursor {
         return false;
     }
 
-    /** The message omits the value, which may be in a row that the user must not see. */
     private Value readValue(int index) throws SQLException {
+        Column column = member.columns().get(index);
+        boolean isFlag = column.name().startsWith(PostgresQuery.UNREADABLE_PREFIX);
         try {
-            return readers.get(index).readValue(rows, index + 1);
+            Value value = readers.get(index).readValue(rows, sourceIndexes[index] + 1);
+            return isFlag ? Value.of(false) : value;
         } catch (ArithmeticException | SQLException e) {
             if (e instanceof SQLException failure && !OUT_OF_RANGE_STATE.equals(failure.getSQLState())) {
                 throw failure;
             }
-            Column column = member.columns().get(index);
+            if (isFlag || column.name().startsWith(PostgresQuery.READABLE_PREFIX)) {
+                return isFlag ? Value.of(true) : Value.NULL;
+            }
             throw new BobbinException(
-                    Types.isNumeric(column.type())
-                            ? StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE
-                            : StandardErrorCode.NOT_SUPPORTED,
-                    "Column %s of %s has a value that %s cannot hold"
-                            .formatted(column.name(), member.table(), column.type()));
+                    PostgresValues.getErrorCode(column.type()),
+                    PostgresValues.describeUnreadableValue(member.table(), column));
         }
     }
 }

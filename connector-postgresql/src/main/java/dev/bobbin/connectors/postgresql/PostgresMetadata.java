@@ -8,6 +8,7 @@ import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.ColumnDefinition;
 import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -49,8 +50,15 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                             WHERE ev_class = id AND refclassid = 'pg_catalog.pg_class'::regclass) s(source))
                     SELECT FROM sources, pg_catalog.pg_foreign_table WHERE ftrelid = id OR EXISTS (
                         SELECT FROM pg_catalog.pg_rewrite r JOIN pg_catalog.pg_depend ON classid = 'pg_catalog.pg_rewrite'::regclass AND objid = r.oid
-                        WHERE ev_class = id AND refclassid = 'pg_catalog.pg_proc'::regclass))
+                        WHERE ev_class = id AND refclassid = 'pg_catalog.pg_proc'::regclass)),
+                relkind = 'v' OR EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v')
             FROM pg_catalog.pg_class c WHERE oid = ?::regclass""";
+
+    private static final String ANCESTORS = """
+            WITH RECURSIVE ancestors(id) AS (
+                SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = ?::regclass
+                UNION SELECT inhparent FROM pg_catalog.pg_inherits JOIN ancestors ON inhrelid = id)
+            SELECT nspname, relname FROM ancestors JOIN pg_catalog.pg_class c ON c.oid = id JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace""";
 
     /** A domain has its base type. */
     private static final String COLUMNS = """
@@ -120,6 +128,7 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                                         row.getBoolean(1),
                                         row.getBoolean(2),
                                         row.getBoolean(4),
+                                        row.getBoolean(4) || row.getBoolean(5),
                                         attributes.stream()
                                                 .map(Attribute::column)
                                                 .toList()),
@@ -134,6 +143,15 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                 .findFirst()
                 .orElseThrow(() -> new BobbinException(
                         StandardErrorCode.TABLE_NOT_FOUND, "Table %s was dropped".formatted(sqlName)));
+    }
+
+    List<Table.Ancestor> listAncestors(String sqlName) throws SQLException {
+        return queryRows(
+                ANCESTORS,
+                row -> new Table.Ancestor(
+                        row.getString(1).toLowerCase(Locale.ROOT),
+                        row.getString(2).toLowerCase(Locale.ROOT)),
+                sqlName);
     }
 
     private Optional<Attribute> readAttribute(ResultSet row) throws SQLException {

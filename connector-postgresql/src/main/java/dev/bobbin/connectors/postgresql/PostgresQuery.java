@@ -26,15 +26,26 @@ import java.util.stream.Stream;
  * @param source what follows {@code FROM}
  */
 record PostgresQuery(PostgresRelation relation, String source, List<PostgresColumn> columns) {
+    /** The prefixes of the names in a {@code DeferredColumn}. The names of stored columns are in lower case. */
+    static final String READABLE_PREFIX = "READABLE ";
+
+    static final String UNREADABLE_PREFIX = "UNREADABLE ";
+
     static PostgresQuery create(TableHandle handle) {
         PostgresRelation relation = RecordCodec.decode(handle.payload(), PostgresRelation.class);
         PostgresQuery query = new PostgresQuery(relation, relation.sqlName(), relation.columns());
+        long laterFilterCount = handle.pushdowns().stream()
+                .filter(Pushdown.Selection.class::isInstance)
+                .count();
         for (Pushdown pushdown : handle.pushdowns()) {
             query = switch (pushdown) {
+                // A later filter must not compute a column for the rows that this one may hide from the user. OFFSET
+                // keeps their order.
                 case Pushdown.Selection filter ->
                     query.addClause("WHERE "
                             + String.join(
-                                    " AND ", query.translateConjuncts(filter).values()));
+                                    " AND ", query.translateConjuncts(filter).values())
+                            + (--laterFilterCount > 0 && relation.computesColumns() ? " OFFSET 0" : ""));
                 case Pushdown.RowLimit(long rowCount) -> query.addClause("LIMIT " + rowCount);
                 case Pushdown.Grouping grouping ->
                     query.tryAddGrouping(grouping).orElseThrow();
@@ -145,9 +156,17 @@ record PostgresQuery(PostgresRelation relation, String source, List<PostgresColu
         return new PostgresQuery(relation, "(SELECT %s FROM %s %s) t".formatted(selected, source, clause), aliases);
     }
 
+    /** Returns the column that the server sends for {@code column}, which may be a part of a {@code DeferredColumn}. */
+    Column getStoredColumn(Column column) {
+        return getColumn(column).column();
+    }
+
     private PostgresColumn getColumn(Column column) {
         return columns.stream()
-                .filter(each -> each.column().equals(column))
+                .filter(each -> each.column().equals(column)
+                        || column.name().equals(READABLE_PREFIX + each.column().name())
+                        || column.name()
+                                .equals(UNREADABLE_PREFIX + each.column().name()))
                 .findFirst()
                 .orElseThrow();
     }

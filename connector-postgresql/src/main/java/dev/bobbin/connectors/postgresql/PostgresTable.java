@@ -2,6 +2,7 @@ package dev.bobbin.connectors.postgresql;
 
 import com.google.common.base.Suppliers;
 import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
@@ -26,11 +27,13 @@ final class PostgresTable implements Table {
 
     private final PostgresCatalog catalog;
     private final TableHandle handle;
+    private final List<Ancestor> ancestors;
     private final PostgresQuery query;
     private final Supplier<Long> rowCount;
     private final Supplier<Map<String, ColumnStatistics>> statistics;
 
-    PostgresTable(PostgresCatalog catalog, TableHandle handle) {
+    PostgresTable(PostgresCatalog catalog, TableHandle handle, List<Ancestor> ancestors) {
+        this.ancestors = ancestors;
         this.catalog = catalog;
         this.handle = handle;
         query = PostgresQuery.create(handle);
@@ -53,6 +56,22 @@ final class PostgresTable implements Table {
     @Override
     public boolean canHaveUnreadableValues() {
         return true;
+    }
+
+    @Override
+    public Optional<DeferredColumn> findDeferredColumn(Column column) {
+        return PostgresValues.canBeUnreadable(column.type())
+                ? Optional.of(new DeferredColumn(
+                        new Column(PostgresQuery.READABLE_PREFIX + column.name(), column.type()),
+                        new Column(PostgresQuery.UNREADABLE_PREFIX + column.name(), SimpleType.BOOLEAN),
+                        PostgresValues.getErrorCode(column.type()),
+                        PostgresValues.describeUnreadableValue(handle, column)))
+                : Optional.empty();
+    }
+
+    @Override
+    public List<Ancestor> listAncestors() {
+        return ancestors;
     }
 
     @Override
@@ -107,7 +126,7 @@ final class PostgresTable implements Table {
     }
 
     private Table withPushdown(Pushdown pushdown) {
-        return new PostgresTable(catalog, handle.withPushdown(pushdown));
+        return new PostgresTable(catalog, handle.withPushdown(pushdown), ancestors);
     }
 
     @Override

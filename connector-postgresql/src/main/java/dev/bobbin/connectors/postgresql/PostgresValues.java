@@ -1,14 +1,19 @@
 package dev.bobbin.connectors.postgresql;
 
 import com.google.common.base.CharMatcher;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.ErrorType;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.CharType;
+import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
@@ -17,6 +22,7 @@ import dev.bobbin.functions.expression.CompiledProjection;
 import dev.bobbin.functions.expression.EvaluationContext;
 import dev.bobbin.functions.expression.ExpressionCompiler;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.node.TableHandle;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.sql.ResultSet;
@@ -95,6 +101,24 @@ final class PostgresValues {
         };
     }
 
+    static boolean canBeUnreadable(Type type) {
+        return type == SimpleType.DATE
+                || type instanceof DecimalType
+                || type instanceof TimeType
+                || type instanceof TimestampType
+                || type == SimpleType.JSON
+                || type instanceof ArrayType;
+    }
+
+    static StandardErrorCode getErrorCode(Type type) {
+        return Types.isNumeric(type) ? StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE : StandardErrorCode.NOT_SUPPORTED;
+    }
+
+    /** The message omits the value, which may be in a row that the user must not see. */
+    static String describeUnreadableValue(TableHandle table, Column column) {
+        return "Column %s of %s has a value that %s cannot hold".formatted(column.name(), table, column.type());
+    }
+
     static long estimateSizeBytes(Value value) {
         return Long.BYTES
                 + switch (value) {
@@ -138,9 +162,18 @@ final class PostgresValues {
                         List.of(new Expression.ColumnReference(0, VarcharType.VARCHAR)),
                         SimpleType.JSON)),
                 new EvaluationContext(Session.of("postgresql", null, null, 0), 0));
-        return mapTexts(text -> parser.evaluate(new Batch(1, Vector.of(VarcharType.VARCHAR, List.of(Value.of(text)))))
-                .getColumn(0)
-                .getValue(0));
+        return mapTexts(text -> {
+            try {
+                return parser.evaluate(new Batch(1, Vector.of(VarcharType.VARCHAR, List.of(Value.of(text)))))
+                        .getColumn(0)
+                        .getValue(0);
+            } catch (BobbinException e) {
+                if (e.getFailure().type() != ErrorType.USER_ERROR) {
+                    throw e;
+                }
+                throw new ArithmeticException("The JSON value exceeds a limit of the parser");
+            }
+        });
     }
 
     private static ValueReader createArrayReader(ValueReader elementReader) {

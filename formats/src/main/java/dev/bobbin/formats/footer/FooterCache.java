@@ -99,8 +99,13 @@ public final class FooterCache {
      * began. A cached footer costs one request for each scan, and another costs none but its read.
      */
     public CurrentFile getCurrentFile(FileStorage storage, FileEntry entry, long importId) {
+        return getCurrentFile(
+                storage, entry, importId, PrefetchQueue.getCurrentSplit().getScanStartNanos());
+    }
+
+    /** Notices a file that was overwritten before the {@link System#nanoTime} {@code scanStartNanos}. */
+    public CurrentFile getCurrentFile(FileStorage storage, FileEntry entry, long importId, long scanStartNanos) {
         Key key = new Key(entry, importId, storage);
-        long scanStartNanos = PrefetchQueue.getCurrentSplit().getScanStartNanos();
         return getEntry(
                         key,
                         cached -> cached.checkNanos() - scanStartNanos > 0,
@@ -111,11 +116,7 @@ public final class FooterCache {
     private static Entry checkFile(FileStorage storage, FileEntry entry, @Nullable Entry cached) {
         long checkNanos = System.nanoTime();
         boolean isLocal = LocalStorage.findPath(entry.location()).isPresent();
-        String version = "";
-        if (isLocal || cached != null) {
-            FileEntry described = LocalFileVersions.describeListedFile(storage, entry.location());
-            version = described.sizeBytes() == entry.sizeBytes() ? Strings.nullToEmpty(described.version()) : "";
-        }
+        String version = isLocal || cached != null ? fetchVersion(storage, entry) : "";
         CurrentFile current;
         if (cached != null && !version.isEmpty() && version.equals(cached.file().version())) {
             current = cached.file();
@@ -127,6 +128,12 @@ public final class FooterCache {
             }
         }
         return new Entry(current, checkNanos);
+    }
+
+    /** Returns the {@link CurrentFile#version} that the storage has now, or an empty one if it is unknown or the size differs. */
+    public static String fetchVersion(FileStorage storage, FileEntry entry) {
+        FileEntry described = LocalFileVersions.describeListedFile(storage, entry.location());
+        return described.sizeBytes() == entry.sizeBytes() ? Strings.nullToEmpty(described.version()) : "";
     }
 
     /** Reads a footer without caching it. */

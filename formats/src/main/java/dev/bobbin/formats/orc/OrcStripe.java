@@ -21,6 +21,9 @@ import org.apache.orc.OrcProto.Stream.Kind;
 
 /** The streams, encodings and row indexes of one stripe in an open file. */
 final class OrcStripe {
+    /** Java 24 has made these names aliases of regions, whose early offsets differ from those that older writers used. */
+    private static final Map<String, String> FIXED_OFFSETS = Map.of("EST", "-05:00", "MST", "-07:00", "HST", "-10:00");
+
     private record StreamKey(int columnId, Kind kind) {}
 
     private final InputFile file;
@@ -68,7 +71,10 @@ final class OrcStripe {
     TimeZone getWriterTimeZone() {
         String name = footer.getWriterTimezone();
         try {
-            return TimeZone.getTimeZone(name.isEmpty() ? ZoneOffset.UTC : ZoneId.of(name, ZoneId.SHORT_IDS));
+            return TimeZone.getTimeZone(
+                    name.isEmpty()
+                            ? ZoneOffset.UTC
+                            : ZoneId.of(FIXED_OFFSETS.getOrDefault(name, name), ZoneId.SHORT_IDS));
         } catch (DateTimeException _) {
             throw new ParquetErrors.UnsupportedFeatureException("the time zone " + name);
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Streams;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.type.ArrayType;
@@ -17,7 +18,6 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.VectorBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -238,9 +238,9 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             };
         }
 
-        private JsonValue parseField(int index) {
+        private <T> T readField(int index, Function<JsonValue, T> reader) {
             try {
-                return JsonValue.parse(data, bounds[2 * index], bounds[2 * index + 1]);
+                return reader.apply(JsonValue.parse(data, bounds[2 * index], bounds[2 * index + 1]));
             } catch (JacksonException e) {
                 throw createSyntaxError(offset, e.getOriginalMessage());
             }
@@ -248,7 +248,10 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
 
         @Override
         public void describeFields(Function<String, TypeInference> inferences) {
-            indexes.forEach((name, index) -> describeValue(parseField(index), inferences.apply(name)));
+            indexes.forEach((name, index) -> readField(index, value -> {
+                describeValue(value, inferences.apply(name));
+                return value;
+            }));
         }
 
         @Override
@@ -270,7 +273,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
         @Override
         public Optional<Value> findValue(TextColumn column) {
             return Optional.ofNullable(indexes.get(column.name()))
-                    .map(index -> toValue(column, column.type(), parseField(index)));
+                    .map(index -> readField(index, value -> toValue(column, column.type(), value)));
         }
 
         @Override
@@ -285,7 +288,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
 
         private static void describeValue(JsonValue value, TypeInference inference) {
             switch (value) {
-                case JsonValue.Elements(List<JsonValue> elements) -> {
+                case JsonValue.Elements(Iterable<JsonValue> elements) -> {
                     inference.addKind(TypeInference.Kind.ARRAY);
                     elements.forEach(element -> describeValue(element, inference.getElements()));
                 }
@@ -308,7 +311,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
                 return Value.NULL;
             }
             if (type instanceof ArrayType(Type elementType)
-                    && value instanceof JsonValue.Elements(List<JsonValue> elements)) {
+                    && value instanceof JsonValue.Elements(Iterable<JsonValue> elements)) {
                 return new Value.ArrayValue(toValues(column, elementType, elements));
             }
             if (type instanceof MapType map && value instanceof JsonValue.Members(Map<String, JsonValue> members)) {
@@ -361,8 +364,10 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             }
         }
 
-        private List<Value> toValues(TextColumn column, Type type, Collection<JsonValue> values) {
-            return values.stream().map(value -> toValue(column, type, value)).toList();
+        private List<Value> toValues(TextColumn column, Type type, Iterable<JsonValue> values) {
+            return Streams.stream(values)
+                    .map(value -> toValue(column, type, value))
+                    .toList();
         }
     }
 }

@@ -1,11 +1,19 @@
 package dev.bobbin.formats.text;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Maps;
+import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.error.Texts;
+import dev.bobbin.core.thread.ThreadControl;
 import java.io.StringWriter;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -27,22 +35,79 @@ sealed interface JsonValue {
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
+    /** A larger container keeps its text and parses a child at each access, since a tree has about 25 times the size of its text. */
+    int MAX_TREE_BYTES = 64 << 10;
+
+    /** The keys of one object are in memory together. */
+    long MAX_KEY_COUNT = Runtime.getRuntime().maxMemory() / 2048;
+
     record Scalar(JsonToken token, String text) implements JsonValue {}
 
-    record Elements(List<JsonValue> values) implements JsonValue {}
+    record Elements(Iterable<JsonValue> values) implements JsonValue {}
 
     record Members(Map<String, JsonValue> values) implements JsonValue {}
 
     /**
      * Parses the value at the start of {@code data[start..end)}.
      *
-     * @throws JacksonException if the value is invalid or repeats a key
+     * @throws JacksonException if the value is invalid or repeats a key. The access to a child may throw it instead
      */
     static JsonValue parse(byte[] data, int start, int end) {
         try (JsonParser parser = createParser(data, start, end)) {
             parser.nextToken();
-            return readValue(parser);
+            if (end - start <= MAX_TREE_BYTES || !parser.currentToken().isStructStart()) {
+                return readValue(parser);
+            }
+            if (parser.currentToken() == JsonToken.START_ARRAY) {
+                return new Elements(() -> iterateElements(data, start, end));
+            }
+            return new Members(
+                    Maps.transformValues(readMembers(parser, () -> skipChild(parser, data, start)), Supplier::get));
         }
+    }
+
+    private static Iterator<JsonValue> iterateElements(byte[] data, int start, int end) {
+        JsonParser parser = createParser(data, start, end);
+        parser.nextToken();
+        return new AbstractIterator<>() {
+            @Override
+            protected @Nullable JsonValue computeNext() {
+                if (parser.nextToken() != JsonToken.END_ARRAY) {
+                    return skipChild(parser, data, start).get();
+                }
+                parser.close();
+                return endOfData();
+            }
+        };
+    }
+
+    /** Moves past the current value of {@code parser}, which began at {@code data[parserStart]}, and returns its loader. */
+    private static Supplier<JsonValue> skipChild(JsonParser parser, byte[] data, int parserStart) {
+        ThreadControl.yieldIfNeeded();
+        if (!parser.currentToken().isStructStart()) {
+            JsonValue scalar = readValue(parser);
+            return () -> scalar;
+        }
+        int start = parserStart + (int) parser.currentTokenLocation().getByteOffset();
+        parser.skipChildren();
+        int end = parserStart + (int) parser.currentTokenLocation().getByteOffset() + 1;
+        return () -> parse(data, start, end);
+    }
+
+    private static <T> Map<String, T> readMembers(JsonParser parser, Supplier<T> valueReader) {
+        Map<String, T> values = new LinkedHashMap<>();
+        for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+            parser.nextToken();
+            if (values.put(key, valueReader.get()) != null) {
+                throw new StreamReadException(parser, describeRepeatedKey(key));
+            }
+            if (values.size() > MAX_KEY_COUNT) {
+                throw new BobbinException(
+                        StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
+                        "A JSON object has more than %d keys, the limit for this node's heap".formatted(MAX_KEY_COUNT));
+            }
+        }
+        return values;
     }
 
     static JsonParser createParser(byte[] data, int start, int end) {
@@ -74,14 +139,7 @@ sealed interface JsonValue {
             return new Elements(values);
         }
         if (parser.currentToken() == JsonToken.START_OBJECT) {
-            Map<String, JsonValue> values = new LinkedHashMap<>();
-            for (String key = parser.nextName(); key != null; key = parser.nextName()) {
-                parser.nextToken();
-                if (values.put(key, readValue(parser)) != null) {
-                    throw new StreamReadException(parser, describeRepeatedKey(key));
-                }
-            }
-            return new Members(values);
+            return new Members(readMembers(parser, () -> readValue(parser)));
         }
         return new Scalar(parser.currentToken(), parser.getString());
     }

@@ -1,8 +1,10 @@
 package dev.bobbin.formats.text;
 
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -32,12 +34,17 @@ final class LocalNotations {
 
     /** A year of two digits needs slashes or a month's name, since versions and codes have the other forms. */
     private static final Pattern DATE = Pattern.compile(
-            "(?:D([./-])D\\1Y|D/D/\\d\\d|(?:D[ -])?M[ -](?:Y|\\d\\d)|M D,? Y|Y([./-])D\\2D)(?:,?[ t]H)?|H"
+            "(?:D\\.? (?:de )?W (?:de )?Y|Y[年년] ?D[月월] ?D[日일]|D([./-])D\\1Y|D/D/\\d\\d|(?:D[ -])?M[ -](?:Y|\\d\\d)|M D,? Y|Y([./-])D\\2D)(?:,?[ t]H)?|H"
                     .replace("D", DAY)
                     .replace("Y", YEAR)
                     .replace("M", MONTH)
-                    .replace("H", TIME),
+                    .replace("H", TIME)
+                    .replace("W", "\\p{L}{3,12}\\.?"),
             Pattern.CASE_INSENSITIVE);
+
+    /** A column of these counts as numbers if all have the same unit. */
+    private static final Pattern QUANTITY =
+            Pattern.compile("-?(?:0|[1-9][\\d.,]*+|0[.,]\\d++)\\h([\\p{L}°][\\p{L}/²³]{0,11})");
 
     /** Those dates and times whose order as text is right. */
     private static final Pattern PADDED_DATE =
@@ -57,6 +64,7 @@ final class LocalNotations {
     }
 
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
+    private final Set<String> units = new HashSet<>();
     private long valueCount;
     private boolean hasOrdinaryText;
 
@@ -82,8 +90,19 @@ final class LocalNotations {
             causes.add(Cause.MARKER);
         } else if (isInFirstRow && UNIT.matcher(text).matches()) {
             causes.add(Cause.FIRST_ROW);
+        } else if (QUANTITY.matcher(text) instanceof Matcher quantity && quantity.matches()) {
+            valueCount++;
+            causes.add(Cause.LOCAL_NUMBER);
+            addUnits(Set.of(quantity.group(1)));
         } else {
             hasOrdinaryText = true;
+        }
+    }
+
+    private void addUnits(Set<String> added) {
+        if (!hasOrdinaryText) {
+            units.addAll(added);
+            hasOrdinaryText = units.size() > 1;
         }
     }
 
@@ -95,6 +114,7 @@ final class LocalNotations {
         causes.addAll(other.causes);
         valueCount += other.valueCount;
         hasOrdinaryText |= other.hasOrdinaryText;
+        addUnits(other.units);
     }
 
     /** Returns what keeps the column's numbers or dates from being read as such. It names no value, which the user may not be allowed to see. */

@@ -57,15 +57,26 @@ enum TextCodec {
         return new BlockStream.Hadoop(new BufferedInputStream(input), decompressor)::readNBytes;
     }
 
-    /** The library ignores a rest that is shorter than the magic number of a frame. Padded with zeros, such a rest is an invalid one. */
+    /** The library ignores a rest that is shorter than the magic number of a frame. Padded with zeros, such a rest is an invalid one.
+     * No part of a magic number ends in a line break, which the other codecs accept too. */
     private static Decoder openZstdDecoder(InputStream input) {
         byte[] padding = new byte[Integer.BYTES - 1];
-        PushbackInputStream padded = new PushbackInputStream(input, padding.length);
+        AtomicBoolean endsInLineBreak = new AtomicBoolean();
+        PushbackInputStream padded = new PushbackInputStream(input, padding.length) {
+            @Override
+            public int read(byte[] target, int start, int length) throws IOException {
+                int count = super.read(target, start, length);
+                if (count > 0) {
+                    endsInLineBreak.set(ByteScanner.isLineBreak(target[start + count - 1]));
+                }
+                return count;
+            }
+        };
         InputStream frames = new ZstdInputStream(padded);
         AtomicBoolean hasEnded = new AtomicBoolean();
         return (target, start, length) -> {
             int count = frames.readNBytes(target, start, length);
-            if (count < length && !hasEnded.getAndSet(true)) {
+            if (count < length && !hasEnded.getAndSet(true) && !endsInLineBreak.get()) {
                 padded.unread(padding);
                 var _ = frames.read();
             }

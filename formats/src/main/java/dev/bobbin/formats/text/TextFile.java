@@ -28,6 +28,7 @@ public final class TextFile implements AutoCloseable {
     static final int MAX_ROW_BYTES = 32 << 20;
 
     private static final int READ_BYTES = 128 * 1024;
+    private static final int LARGE_ROW_BYTES = 512 * 1024;
     static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
     private final FileStorage storage;
@@ -44,7 +45,15 @@ public final class TextFile implements AutoCloseable {
     /** The bytes of the buffer from {@link #position} to this index are ASCII, and need no UTF-8 check. */
     private int asciiEnd;
 
+    private final Runnable largeRowListener;
+
     public TextFile(FileStorage storage, FileEntry entry) {
+        this(storage, entry, () -> {});
+    }
+
+    /** @param largeRowListener runs each time before the buffer grows for a row of over {@link #LARGE_ROW_BYTES} */
+    public TextFile(FileStorage storage, FileEntry entry, Runnable largeRowListener) {
+        this.largeRowListener = largeRowListener;
         this.storage = storage;
         file = storage.openFile(entry);
     }
@@ -73,7 +82,7 @@ public final class TextFile implements AutoCloseable {
     }
 
     /** Returns the offset in the file of the next row. */
-    long getOffset() {
+    public long getOffset() {
         return bufferOffset + position;
     }
 
@@ -105,6 +114,9 @@ public final class TextFile implements AutoCloseable {
         int keptLength = buffer.length - position;
         if (keptLength >= MAX_ROW_BYTES) {
             throw createError(getOffset(), "the row has more than %d bytes; is a quote open?".formatted(MAX_ROW_BYTES));
+        }
+        if (keptLength > LARGE_ROW_BYTES) {
+            largeRowListener.run();
         }
         long readOffset = bufferOffset + buffer.length;
         int length = Math.min(Math.max(READ_BYTES, keptLength), MAX_ROW_BYTES - keptLength);

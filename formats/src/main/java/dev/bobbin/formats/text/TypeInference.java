@@ -10,10 +10,12 @@ import dev.bobbin.core.type.VarcharType;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the values of a column or of a nested field, and finds a type that holds all of them without loss. */
@@ -97,11 +99,32 @@ public final class TypeInference {
         notations.addOrdinaryText();
     }
 
-    /** Returns why the column is {@code varchar} although its values are numbers or dates. */
-    public Optional<String> findTextCause(boolean complete) {
-        if (!getType(complete).equals(VarcharType.VARCHAR)) {
-            return Optional.empty();
+    /** Returns why parts of the column are {@code varchar} although their values are numbers or dates, by the indexes of the row fields that lead to them. */
+    public Map<List<Integer>, String> listTextCauses(boolean complete) {
+        Map<List<Integer>, String> causes = new LinkedHashMap<>();
+        addTextCauses(getType(complete), List.of(), causes);
+        return causes;
+    }
+
+    private void addTextCauses(Type type, List<Integer> path, Map<List<Integer>, String> causes) {
+        switch (type) {
+            case VarcharType _ -> findTextCause().ifPresent(cause -> causes.put(path, cause));
+            case ArrayType array -> getElements().addTextCauses(array.elementType(), path, causes);
+            case MapType mapType -> getElements().addTextCauses(mapType.valueType(), path, causes);
+            case RowType row -> {
+                int index = 0;
+                for (TypeInference field : fields.values()) {
+                    field.addTextCauses(
+                            row.fields().get(index).type(),
+                            Stream.concat(path.stream(), Stream.of(index++)).toList(),
+                            causes);
+                }
+            }
+            default -> {}
         }
+    }
+
+    private Optional<String> findTextCause() {
         return kinds.equals(EnumSet.of(Kind.NUMBER))
                 ? Optional.of("numbers that may be codes, such as 10.50 beside 3.5, or that have too many digits")
                 : notations.describeCauses();

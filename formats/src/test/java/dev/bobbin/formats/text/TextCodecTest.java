@@ -21,6 +21,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.zip.DeflaterOutputStream;
@@ -107,5 +108,14 @@ class TextCodecTest {
             output.write(text.getBytes(UTF_8));
         }
         return bytes.toByteArray();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"GZ", "DEFLATE", "ZST", "LZO"})
+    void ignoresALineBreakAfterTheLastPart(TextCodec codec) throws IOException {
+        for (String lineBreak : List.of("\n", "\r\n")) {
+            assertThat(readText(codec, Bytes.concat(compressText(codec, SHORT_TEXT), lineBreak.getBytes(UTF_8))))
+                    .isEqualTo(SHORT_TEXT);
+        }
     }
 }

@@ -1,10 +1,16 @@
 package dev.bobbin.planner.logical;
 
+import com.google.common.collect.Maps;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.thread.ThreadControl;
+import dev.bobbin.core.type.ArrayType;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.MapType;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expressions;
@@ -12,12 +18,12 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.TableDescription;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
-/** Refuses a plan that orders by a column with an {@linkplain TableDescription#findOrderError order error}. Other uses of the column are right. */
+/** Refuses a plan that orders by a column with an {@linkplain TableDescription#getOrderErrors order error}. Other uses of the column are right. */
 public final class TextOrderChecker {
     private static final Set<String> COMPARING_FUNCTIONS = Set.of(
             Operators.LESS_THAN,
@@ -35,16 +41,15 @@ public final class TextOrderChecker {
     /** These compare their second argument. */
     private static final Set<String> SELECTING_FUNCTIONS = Set.of("min_by", "max_by");
 
-    /** These return an argument without converting it, or put it in or take it from an array or a row. */
+    /** These return an argument without converting it, or put it in or take it from an array. */
     private static final Set<String> PASSING_FUNCTIONS = Set.of(
             Operators.ARRAY,
-            Operators.ROW,
-            Operators.FIELD,
             Operators.SUBSCRIPT,
             Operators.TRY,
             "array_agg",
             "array_distinct",
             "element_at",
+            "map_values",
             Operators.COALESCE,
             Operators.CASE,
             "trim",
@@ -60,7 +65,12 @@ public final class TextOrderChecker {
             "last_value",
             "nth_value");
 
-    private final Map<ColumnReference, String> errorsByColumn = new HashMap<>();
+    /** These return a part of their first argument. */
+    private static final Set<String> LOOKUPS = Set.of(Operators.SUBSCRIPT, "element_at");
+
+    /** Each message is that of the part to which its path of row fields leads. */
+    private final Map<ColumnReference, Map<List<Integer>, String>> errorsByColumn = new HashMap<>();
+
     private final Set<SharedRelation> visitedSources = new HashSet<>();
 
     private TextOrderChecker() {}
@@ -69,20 +79,30 @@ public final class TextOrderChecker {
         new TextOrderChecker().checkNode(root);
     }
 
+    /** Refuses {@code relation} as the source of a new table, whose columns would be ordinary text. */
+    public static void checkCopy(LogicalRelation relation) {
+        TextOrderChecker checker = new TextOrderChecker();
+        checker.checkNode(relation.node());
+        checker.refuseErrors(relation.columns(), "Cannot copy %s. To copy it as text, append || '' to it");
+    }
+
     private void checkNode(LogicalNode node) {
         ThreadControl.yieldIfNeeded();
         node.getInputs().forEach(this::checkNode);
         if (node instanceof ScanNode scan) {
-            scan.outputs()
-                    .forEach(output -> scan.table()
-                            .findOrderError(scan.getColumn(output))
-                            .ifPresent(cause -> errorsByColumn.put(
-                                    output,
-                                    "Cannot order or compare column %s of %s: %s"
-                                            .formatted(
-                                                    scan.getColumn(output).name(),
-                                                    scan.table().getHandle(),
-                                                    cause))));
+            for (ColumnReference output : scan.outputs()) {
+                Column column = scan.getColumn(output);
+                addErrors(
+                        output,
+                        Maps.transformEntries(
+                                scan.table().getOrderErrors(column),
+                                (path, cause) -> "%scolumn %s of %s: %s"
+                                        .formatted(
+                                                path.isEmpty() ? "" : "a field in ",
+                                                column.name(),
+                                                scan.table().getHandle(),
+                                                cause)));
+            }
         } else if (node instanceof SharedNode shared && visitedSources.add(shared.source())) {
             checkNode(shared.source().getRows().node());
         }
@@ -100,10 +120,7 @@ public final class TextOrderChecker {
                 compute.assignments().forEach(each -> passValue(each.expression(), each.output()));
             case ExpandNode expand ->
                 expand.projections().forEach(values -> passColumns(values, expand.addedColumns()));
-            case UnnestNode unnest ->
-                unnest.addedColumns().stream()
-                        .filter(column -> column.type() instanceof VarcharType)
-                        .forEach(column -> unnest.collections().forEach(collection -> passValue(collection, column)));
+            case UnnestNode unnest -> passElements(unnest);
             case SortLimitNode sort -> checkOrder(OrderKey.getColumns(sort.keys()));
             case WindowNode window -> {
                 checkOrder(OrderKey.getColumns(window.orderKeys()));
@@ -115,6 +132,21 @@ public final class TextOrderChecker {
                     checkCall(call.name(), call.arguments(), call.output());
                 });
             default -> {}
+        }
+    }
+
+    private void passElements(UnnestNode unnest) {
+        int outputIndex = 0;
+        for (ColumnReference collection : unnest.collections()) {
+            if (collection.type() instanceof ArrayType(RowType row)
+                    && !unnest.addedColumns().get(outputIndex).type().equals(row)) {
+                for (int field = 0; field < row.fields().size(); field++) {
+                    addErrors(unnest.addedColumns().get(outputIndex++), selectField(findErrors(collection), field));
+                }
+            } else {
+                outputIndex += collection.type() instanceof MapType ? 1 : 0;
+                passValue(collection, unnest.addedColumns().get(outputIndex++));
+            }
         }
     }
 
@@ -136,8 +168,12 @@ public final class TextOrderChecker {
     }
 
     private void checkOrder(List<? extends Expression> values) {
-        values.forEach(value -> findError(value).ifPresent(message -> {
-            throw new BobbinException(StandardErrorCode.TYPE_MISMATCH, message);
+        refuseErrors(values, "Cannot order or compare %s");
+    }
+
+    private void refuseErrors(List<? extends Expression> values, String template) {
+        values.forEach(value -> findErrors(value).values().forEach(message -> {
+            throw new BobbinException(StandardErrorCode.TYPE_MISMATCH, template.formatted(message));
         }));
     }
 
@@ -148,19 +184,46 @@ public final class TextOrderChecker {
     }
 
     private void passValue(Expression value, ColumnReference output) {
-        findError(value).ifPresent(message -> errorsByColumn.put(output, message));
+        addErrors(output, findErrors(value));
     }
 
-    private Optional<String> findError(Expression value) {
-        return switch (value) {
-            case ColumnReference column -> Optional.ofNullable(errorsByColumn.get(column));
-            case Expression.Call(String name, List<Expression> arguments, Type type)
-            when PASSING_FUNCTIONS.contains(name)
-                    && (type instanceof VarcharType || ExpressionProperties.isNested(type)) ->
-                arguments.stream()
-                        .flatMap(argument -> findError(argument).stream())
-                        .findFirst();
-            default -> Optional.empty();
-        };
+    private void addErrors(ColumnReference output, Map<List<Integer>, String> errors) {
+        if (!errors.isEmpty()) {
+            Map<List<Integer>, String> added = new LinkedHashMap<>(errors);
+            errorsByColumn.computeIfAbsent(output, _ -> new LinkedHashMap<>()).putAll(added);
+        }
+    }
+
+    private Map<List<Integer>, String> findErrors(Expression value) {
+        if (value instanceof ColumnReference column) {
+            return errorsByColumn.getOrDefault(column, Map.of());
+        }
+        if (!(value instanceof Expression.Call(String name, List<Expression> arguments, Type type))
+                || !(type instanceof VarcharType || ExpressionProperties.isNested(type))) {
+            return Map.of();
+        }
+        if (name.equals(Operators.FIELD)
+                && arguments.get(1) instanceof Expression.Literal(Type _, Value.LongValue(long field))) {
+            return selectField(findErrors(arguments.getFirst()), field);
+        }
+        Map<List<Integer>, String> errors = new LinkedHashMap<>();
+        for (int index = 0; index < arguments.size(); index++) {
+            List<Integer> prefix = name.equals(Operators.ROW) ? List.of(index) : List.of();
+            if (!prefix.isEmpty() || (PASSING_FUNCTIONS.contains(name) && (index == 0 || !LOOKUPS.contains(name)))) {
+                findErrors(arguments.get(index))
+                        .forEach((path, message) -> errors.put(Columns.concat(prefix, path), message));
+            }
+        }
+        return errors;
+    }
+
+    private static Map<List<Integer>, String> selectField(Map<List<Integer>, String> rowErrors, long field) {
+        Map<List<Integer>, String> errors = new LinkedHashMap<>();
+        rowErrors.forEach((path, message) -> {
+            if (!path.isEmpty() && path.getFirst() == field) {
+                errors.put(path.subList(1, path.size()), message);
+            }
+        });
+        return errors;
     }
 }

@@ -12,6 +12,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.UserIdentity;
 import dev.bobbin.directory.UserDirectory;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -179,6 +180,35 @@ public final class AccessRules {
 
     private static boolean mayApplyToTable(AccessRule rule, TableName name) {
         return rule.mayApplyToObject(name.catalog(), name.schema(), name.table());
+    }
+
+    /**
+     * Returns whether a rule denies or restricts {@code ancestor}, and another decides its partition {@code name} without naming it. A rule names it
+     * by a {@code table} pattern that does not match the ancestor.
+     */
+    boolean bypassesAncestorRule(UserIdentity identity, TableName name, TableName ancestor) {
+        List<AccessRule> ownRules = listDecidingRules(identity, name);
+        return listDecidingRules(identity, ancestor).stream()
+                        .anyMatch(rule -> (rule.restriction() != null || rule.access() == Access.NONE)
+                                && !ownRules.contains(rule))
+                && ownRules.stream()
+                        .anyMatch(rule -> rule.access() != Access.NONE
+                                && (rule.table() == null
+                                        || rule.mayApplyToObject(name.catalog(), name.schema(), ancestor.table())));
+    }
+
+    /** Returns the rules that may apply to {@code name}, up to the first that certainly does. */
+    private List<AccessRule> listDecidingRules(UserIdentity identity, TableName name) {
+        List<AccessRule> deciding = new ArrayList<>();
+        for (AccessRule rule : rules) {
+            if (rule.mayApply(identity, name.catalog(), name.schema(), name.table())) {
+                deciding.add(rule);
+                if (!rule.isAmbiguous(identity, name.catalog(), name.schema(), name.table())) {
+                    break;
+                }
+            }
+        }
+        return deciding;
     }
 
     String describeRules() {

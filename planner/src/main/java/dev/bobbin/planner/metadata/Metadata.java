@@ -383,6 +383,9 @@ public final class Metadata {
                     .flatMap(Table::findOriginalName)
                     .ifPresent(original ->
                             checkOriginalName(base, new TableName(catalog, original.schema(), original.table())));
+            table.ifPresent(found -> found.listAncestors()
+                    .forEach(ancestor ->
+                            checkAncestor(tableName, new TableName(catalog, ancestor.schema(), ancestor.table()))));
             return table;
         }
         if (version != null) {
@@ -413,6 +416,19 @@ public final class Metadata {
                 .isPresent()) {
             throw createAccessError(
                     "read table %s, because an access rule restricts the name under which it was created. Add the present name to that rule, or to an earlier one"
+                            .formatted(name));
+        }
+    }
+
+    /** The rights of a view's owner lift the denial of {@code ancestor}, but not its restriction. */
+    private void checkAncestor(TableName name, TableName ancestor) {
+        boolean isBypass = hasAccess(reader, Access.READ, name.catalog(), name.schema(), name.table())
+                ? rules.bypassesAncestorRule(reader, name, ancestor)
+                : findRestriction(ancestor).isPresent()
+                        || (grantor != null && rules.bypassesAncestorRule(grantor, name, ancestor));
+        if (isBypass) {
+            throw createAccessError(
+                    "read table %s, because it is a partition or a child of a table that a rule limits, and no rule names it"
                             .formatted(name));
         }
     }

@@ -34,6 +34,7 @@ import dev.bobbin.planner.rewrite.PartitionableJoins;
 import dev.bobbin.planner.rewrite.PredicatePushdown;
 import dev.bobbin.planner.rewrite.RollupCascade;
 import dev.bobbin.planner.rewrite.RowCountFolding;
+import dev.bobbin.planner.rewrite.ScanErrorDeferral;
 import dev.bobbin.planner.rewrite.SelfJoinRewriter;
 import dev.bobbin.planner.rewrite.SpatialJoinPartitioner;
 import dev.bobbin.planner.rewrite.WindowReorderer;
@@ -79,6 +80,12 @@ public final class Optimizer {
                                 columns.stream().map(relation.columns()::get).toList()));
     }
 
+    /** See {@link TextOrderChecker#checkCopy}. */
+    public void checkCopy(AnalyzedNode query, Subqueries subqueries) {
+        TextOrderChecker.checkCopy(
+                ColumnPruner.prune(new NodeConverter(allocator, simplifier, subqueries).convertQuery(query)));
+    }
+
     private LogicalRelation applyPasses(LogicalRelation relation, Estimator estimator) {
         LogicalRelation result = relation;
         for (Pass pass : listPasses(Columns.getIds(relation.columns()), estimator)) {
@@ -97,6 +104,7 @@ public final class Optimizer {
                         "Protected filter push-down",
                         node -> ConnectorPushdown.pushProtectedFilters(
                                 node, new PredicatePushdown(allocator, simplifier, true)::rewrite)),
+                new Pass("Scan error deferral", new ScanErrorDeferral(allocator)::rewrite),
                 new Pass("Predicate push-down", new PredicatePushdown(allocator, simplifier, true)::rewrite),
                 new Pass("Connector filter push-down", ConnectorPushdown::pushFilters),
                 pruning,

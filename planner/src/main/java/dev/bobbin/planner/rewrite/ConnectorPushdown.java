@@ -67,7 +67,7 @@ public final class ConnectorPushdown {
         return node.rewriteInputs(input -> pushFilters(input, isOfferedBelow));
     }
 
-    private static boolean canHaveUnreadableValues(LogicalNode node) {
+    static boolean canHaveUnreadableValues(LogicalNode node) {
         return LogicalNodes.anyMatch(
                 node, each -> each instanceof ScanNode scan && scan.table().canHaveUnreadableValues());
     }

@@ -71,6 +71,7 @@ final class MaterializedViewStatements {
         // The collector refuses now what a refresh would refuse.
         var _ = context.collectSources();
         Relation query = ViewAnalyzer.analyzeDefinition(target.name(), node.getQuery(), context);
+        QueryStatements.checkCopy(query.node(), context);
         TableDefinition definition = new TableDefinition(
                 TableDefinition.ofColumns(NewColumns.nameColumns(query, Optional.empty(), node))
                         .columns(),
@@ -99,6 +100,7 @@ final class MaterializedViewStatements {
                     "Access Denied: a refresh of '%s' needs all rows and columns of the tables that it reads",
                     target.name());
         }
+        QueryStatements.checkCopy(rows, context);
         WritePlan write = targets.begin(key -> target.catalog()
                 .beginMaterializeView(
                         key,

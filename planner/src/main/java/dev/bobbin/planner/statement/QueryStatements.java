@@ -17,6 +17,7 @@ import dev.bobbin.plan.QueryPlan;
 import dev.bobbin.plan.expression.Expression.Literal;
 import dev.bobbin.plan.node.PlanNode;
 import dev.bobbin.plan.node.Values;
+import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzer.relation.QueryAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
@@ -188,6 +189,18 @@ final class QueryStatements {
                 () -> new Optimizer(context.getSession()).optimize(relation.node(), context.getSubqueries()));
         checkEncoding(plan.root(), relation.getColumns());
         return plan;
+    }
+
+    /** Refuses {@code rows} as those of a new table or a materialized view if that would misorder a column's numbers or dates. */
+    static void checkCopy(AnalyzedNode rows, AnalysisContext context) {
+        if (context.getReadTables().stream()
+                .anyMatch(table -> table.getColumns().stream()
+                        .anyMatch(column -> !table.getOrderErrors(column).isEmpty()))) {
+            var _ = Redaction.callRedacting(context.getPrivilegedReadCount() > 0, () -> {
+                new Optimizer(context.getSession()).checkCopy(rows, context.getSubqueries());
+                return rows;
+            });
+        }
     }
 
     private static Object addReservedLevels(Object value) {

@@ -71,6 +71,7 @@ final class TableStatements {
             return new PlannedStatement.NoChange(CREATE_TABLE, true);
         }
         Relation rows = QueryAnalyzer.analyzeQuery(node.getQuery(), context);
+        QueryStatements.checkCopy(rows.node(), context);
         List<Column> columns = NewColumns.nameColumns(rows, node.getColumnAliases(), node);
         TableDefinition definition = new TableDefinition(
                 TableDefinition.ofColumns(columns).columns(),

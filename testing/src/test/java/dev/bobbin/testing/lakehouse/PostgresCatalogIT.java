@@ -23,7 +23,6 @@ import dev.bobbin.spi.combined.CombinedTable;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.split.SplitListing;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
@@ -709,11 +708,68 @@ class PostgresCatalogIT {
                 .isEqualTo(executeQuery("VALUES DATE '2030-01-01'").toString());
     }
 
-    @Test
-    @ExpectedFailure("postgres-error-reveals-hidden-rows")
-    void anUnreadableValueOfAHiddenRowFailsNoQuery() throws IOException {
-        assertThat(probeContracts("lower(name) = 'ann'", "SELECT valid_until FROM contracts"))
-                .isEqualTo(executeQuery("VALUES DATE '2030-01-01'").toString());
+    @ParameterizedTest
+    @ValueSource(strings = {"lower(name) = 'ann'", "salary > 0 AND region IN (SELECT region FROM regions)"})
+    void anUnreadableValueOfAHiddenRowFailsNoQuery(String rule) throws IOException {
+        for (String sql : List.of(
+                "SELECT valid_until FROM contracts",
+                "SELECT max(valid_until) FROM contracts WHERE valid_until > DATE '2000-01-01'",
+                "SELECT valid_until FROM contracts JOIN contracts other USING (valid_until)")) {
+            assertThat(probeContracts(rule, sql))
+                    .isEqualTo(executeQuery("VALUES DATE '2030-01-01'").toString());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT valid_until FROM contracts",
+                "SELECT count(valid_until) FROM contracts",
+                "SELECT name FROM contracts WHERE valid_until > DATE '2000-01-01'"
+            })
+    void anUnreadableValueOfAVisibleRowFailsTheQuery(String sql) throws IOException {
+        assertThat(probeContracts("lower(region) = 'eu'", sql)).contains("has a value that date cannot hold");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rate IS NOT NULL", "rate > 0"})
+    void aComputedColumnOfAViewIsNotEvaluatedForAHiddenRow(String condition) throws IOException {
+        executeInPostgres("""
+                CREATE TABLE IF NOT EXISTS staff (region, hours) AS VALUES ('EU', 10), ('US', 0);
+                CREATE OR REPLACE VIEW rates_by_region AS SELECT region, 50 / hours AS rate FROM staff""");
+        assertThat(probeRules("""
+                        {"table": "rates_by_region", "access": "read", "filter": "region IN ('EU', 'UK', 'CH', 'NO', 'IS')"}""", "SELECT rate FROM rates_by_region WHERE " + condition))
+                .isEqualTo(executeQuery("VALUES 5").toString());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\"access\": \"none\"",
+                "\"access\": \"read\", \"filter\": \"n > 1\"",
+                "\"access\": \"read\", \"columns\": [{\"name\": \"n\", \"mask\": \"0\"}]"
+            })
+    void aWiderRuleDoesNotGrantThePartitionsOfALimitedTable(String limit) throws IOException {
+        executeInPostgres("""
+                CREATE TABLE IF NOT EXISTS pay (n int) PARTITION BY LIST (n);
+                CREATE TABLE IF NOT EXISTS pay_1 PARTITION OF pay FOR VALUES IN (1) PARTITION BY LIST (n);
+                CREATE TABLE IF NOT EXISTS "Mixed".first_pay PARTITION OF pay_1 DEFAULT; TRUNCATE pay; INSERT INTO pay VALUES (1);
+                CREATE OR REPLACE VIEW pay_view AS TABLE pay""");
+        String rule = "{\"table\": \"pay\", %s}".formatted(limit);
+        String rows = executeQuery("VALUES 1").toString();
+        assertThat(probeRules(rule, "TABLE pay_1")).contains("Access Denied", "partition");
+        assertThat(probeRules(rule, "TABLE mixed.first_pay")).contains("Access Denied", "partition");
+        assertThat(probeRules(rule + ", {\"table\": \"pay.*\", \"access\": \"read\"}", "TABLE pay_1"))
+                .contains("Access Denied");
+
+        assertThat(probeRules(rule + ", {\"table\": \"pay_1\", \"access\": \"read\"}", "TABLE pay_1"))
+                .isEqualTo(rows);
+        assertThat(probeRules(rule.replace("pay", "pay.*"), "TABLE pay_1"))
+                .doesNotContain("partition")
+                .isNotEqualTo(rows);
+        assertThat(probeRules(rule.replace("pay", "other"), "TABLE pay_1")).isEqualTo(rows);
+        // A view of the database is another object, which its owner has chosen to show.
+        assertThat(probeRules(rule, "TABLE pay_view")).isEqualTo(rows);
     }
 
     /** Returns the rows or the error of {@code sql} under the row filter {@code rule}. The dates of bob and eve are unreadable. */
@@ -722,14 +778,19 @@ class PostgresCatalogIT {
                 CREATE TABLE IF NOT EXISTS regions AS SELECT 'EU' region;
                 CREATE TABLE IF NOT EXISTS contracts (name, region, salary, valid_until) AS
                 VALUES ('ann', 'EU', 5, DATE '2030-01-01'), ('bob', 'US', 7, 'infinity'), ('eve', 'EU', 0, 'infinity')""");
-        Path file = Files.writeString(directory.resolve("rules.json"), """
-                {"rules": [{"table": "contracts", "access": "read", "filter": "%s"}, {"access": "read"}]}""".formatted(rule));
+        return probeRules("{\"table\": \"contracts\", \"access\": \"read\", \"filter\": \"%s\"}".formatted(rule), sql);
+    }
+
+    /** Returns the rows or the error of {@code sql} under {@code rules}, which a rule for all tables follows. */
+    private static String probeRules(String rules, String sql) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("rules.json"), "{\"rules\": [%s, {\"access\": \"read\"}]}".formatted(rules));
         Planner planner = new Planner(
                 loadCatalogs(Map.of()),
                 AccessRules.watch(Configuration.of(Map.of("security.access-rules-file", file.toString()))));
         Session session = Session.of("test", "pg", "public", 0);
-        PlannedStatement.Query query = (PlannedStatement.Query) planner.plan(sql, session);
         try {
+            PlannedStatement.Query query = (PlannedStatement.Query) planner.plan(sql, session);
             return bobbin.execute(query, session).rows().toString();
         } catch (BobbinException e) {
             return e.getMessage();

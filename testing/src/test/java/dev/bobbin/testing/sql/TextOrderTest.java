@@ -3,12 +3,12 @@ package dev.bobbin.testing.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Strings;
 import dev.bobbin.cli.embedded.LocalQueryRunner;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.registry.CatalogLoader;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +25,9 @@ class TextOrderTest {
     @TempDir
     Path root;
 
+    @TempDir
+    Path warehouse;
+
     private void writeFile(String name, String text) throws IOException {
         Files.writeString(Files.createDirectories(root.resolve("s/t")).resolve(name), text);
     }
@@ -33,10 +36,28 @@ class TextOrderTest {
         writeFile("a.csv", "id;value\n1;" + values.replace("~", "\n1;") + "\n");
     }
 
+    /** Returns the error message, which is empty after a success. */
+    private String executeChange(String sql) {
+        try (LocalEngine engine = new LocalEngine(CatalogLoader.load(createConfiguration()), "f", "s")) {
+            var _ = engine.execute("CREATE SCHEMA IF NOT EXISTS lake.s");
+            return Strings.nullToEmpty(engine.execute(sql).errorMessage());
+        }
+    }
+
+    private Configuration createConfiguration() {
+        return Configuration.of(Map.of(
+                "catalog.f.type",
+                "files",
+                "catalog.f.location",
+                root.toString(),
+                "catalog.lake.type",
+                "iceberg",
+                "catalog.lake.location",
+                warehouse.toString()));
+    }
+
     private List<List<Value>> executeQuery(String sql) {
-        Configuration configuration =
-                Configuration.of(Map.of("catalog.f.type", "files", "catalog.f.location", root.toString()));
-        try (LocalQueryRunner runner = new LocalQueryRunner(CatalogLoader.load(configuration))) {
+        try (LocalQueryRunner runner = new LocalQueryRunner(CatalogLoader.load(createConfiguration()))) {
             return runner.execute(sql, Session.of("test", "f", "s", 0)).rows();
         }
     }
@@ -53,6 +74,9 @@ class TextOrderTest {
             2024/9/30~2024/12/25 | dates
             Jan-24~Dec-24 | dates
             9:30~14:15 | times
+            9. März 2024~12. Dezember 2023~1 févr. 2024 | dates
+            2024年9月3日~2024年12月25日 | dates
+            9 kg~10.5 kg~1,200 kg | units
             $9.50~$1,200.00~$-  | units
             R$ 9,50~30,00-~1,20,000~9.50 EUR | units
             2024-01-01~nan~NaN~NaT~2024-05-01 | markers
@@ -83,6 +107,9 @@ class TextOrderTest {
                 "20-00-00~12-11-10",
                 "none~unknown",
                 "INF~INF",
+                "12 High Street~9 Mill Lane",
+                "12 Main~9 Elm",
+                "9A~12A",
                 "09:30~14:15",
                 "2024/04/19~2024/11/25"
             })
@@ -113,11 +140,66 @@ class TextOrderTest {
         assertThatThrownBy(() -> executeQuery(sql)).hasMessageContaining("Cannot order or compare column value");
     }
 
+    private void writeNestedDates() throws IOException {
+        String row = """
+                {"stop": {"city": "Leeds", "day": "%1$s"}, "legs": [{"city": "York", "day": "%1$s"}], "days": ["%1$s"], "daysByCity": {"": "%1$s"}}
+                """;
+        writeFile("a.jsonl", row.formatted("12/31/2024") + row.formatted("4/19/2024"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(stop.day) FROM t",
+                "SELECT 1 FROM t ORDER BY stop",
+                "SELECT max(legs[1].day) FROM t",
+                "SELECT array_max(days) FROM t",
+                "SELECT max(daysByCity['']) FROM t",
+                "SELECT max(day) FROM t, UNNEST(legs) u(city, day)",
+                "SELECT max(day) FROM t, UNNEST(days, daysByCity) u(other, city, day)",
+                "SELECT max(pair[2].day) FROM (SELECT arbitrary((stop.city, stop)) pair FROM t)"
+            })
+    void refusesTheOrderOfANestedField(String sql) throws IOException {
+        writeNestedDates();
+        assertThatThrownBy(() -> executeQuery(sql)).hasMessageContaining("ISO format");
+    }
+
     @Test
-    @ExpectedFailure("csv-order-check-misses-shapes")
-    void refusesTheOrderOfANestedField() throws IOException {
-        writeFile("a.jsonl", "{\"stop\": {\"day\": \"12/31/2024\"}}\n{\"stop\": {\"day\": \"4/19/2024\"}}\n");
-        assertThatThrownBy(() -> executeQuery("SELECT max(stop.day) FROM t")).hasMessageContaining("ISO format");
+    void ordersTheOtherFieldsOfARow() throws IOException {
+        writeNestedDates();
+        assertThat(executeQuery("""
+                SELECT max(stop.city), max(legs[1].city), max(u.city), max(key), max(position)
+                FROM t, UNNEST(legs, daysByCity) WITH ORDINALITY u(city, day, key, value, position)""")).isEqualTo(executeQuery("VALUES ('Leeds', 'York', 'York', '', 1)"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE lake.s.copy AS TABLE t",
+                "CREATE TABLE lake.s.copy AS SELECT ARRAY[value] list FROM t WITH NO DATA",
+                "CREATE MATERIALIZED VIEW lake.s.copy AS TABLE f.s.t"
+            })
+    void refusesACopyThatWouldHaveTheInferredType(String sql) throws IOException {
+        writeValues("7,25~1250,5");
+        assertThat(executeChange(sql)).contains("Cannot copy column value of f.s.t", "decimal commas", "_schema.json");
+    }
+
+    @Test
+    void refusesARefreshAfterTheValuesOfItsSourceHaveChanged() throws IOException {
+        writeValues("Leeds~York");
+        assertThat(executeChange("CREATE MATERIALIZED VIEW lake.s.copy AS TABLE f.s.t"))
+                .isEmpty();
+        writeValues("7,25~1250,5");
+        assertThat(executeChange("REFRESH MATERIALIZED VIEW lake.s.copy")).contains("Cannot copy column value");
+    }
+
+    @Test
+    void copiesTextThatTheStatementAsksFor() throws IOException {
+        writeValues("7,25~1250,5");
+        assertThat(executeChange("CREATE TABLE lake.s.copy AS SELECT value || '' AS value FROM t"))
+                .isEmpty();
+        assertThat(executeChange("INSERT INTO lake.s.copy SELECT value FROM t")).isEmpty();
+        assertThat(executeQuery("TABLE lake.s.copy")).hasSize(4);
     }
 
     @Test

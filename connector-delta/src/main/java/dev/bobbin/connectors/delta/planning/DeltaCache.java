@@ -7,6 +7,7 @@ import dev.bobbin.spi.io.LoadLocks;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Keeps what a coordinator has derived from the logs of all Delta catalogs, within one limit. It is thread-safe. */
@@ -31,11 +32,16 @@ public final class DeltaCache {
      * @param key its class determines {@code T}
      * @param sizer returns the heap bytes of a value, or empty if it must not be cached
      */
-    @SuppressWarnings("unchecked")
     <T> T loadValue(Record key, Supplier<T> loader, Function<T, OptionalLong> sizer) {
+        return loadValue(key, loader, sizer, _ -> true);
+    }
+
+    /** Replaces a cached value for which {@code isValid} is false. */
+    @SuppressWarnings("unchecked")
+    <T> T loadValue(Record key, Supplier<T> loader, Function<T, OptionalLong> sizer, Predicate<T> isValid) {
         return loadLocks.callLocked(key, () -> {
             Entry cached = entries.getIfPresent(key);
-            if (cached != null) {
+            if (cached != null && isValid.test((T) cached.value())) {
                 return (T) cached.value();
             }
             T value = loader.get();

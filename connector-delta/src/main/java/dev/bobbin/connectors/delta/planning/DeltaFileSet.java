@@ -40,7 +40,9 @@ final class DeltaFileSet {
     private static final int SAMPLED_FILE_COUNT = 16;
     private static final long SPLIT_BYTES = 128 << 20;
 
+    private final FileStorage storage;
     private final DeltaSchema schema;
+    private final List<OpenedFile> versionedFiles;
     private final List<LoggedFile> files;
     private final List<DeltaParquetFile> openedFiles;
     private final boolean hasUnreadableFile;
@@ -50,7 +52,16 @@ final class DeltaFileSet {
     private final Map<Column, ColumnRangeSummary> summaries = new ConcurrentHashMap<>();
     private final Map<Column, ColumnStatistics> statistics = new ConcurrentHashMap<>();
 
-    DeltaFileSet(FileStorage storage, FooterCache footers, DeltaSchema schema, List<LoggedFile> files) {
+    /** A {@link System#nanoTime} at or after which the storage had the versions of the opened files. */
+    private volatile long checkNanos;
+
+    private record OpenedFile(DeltaParquetFile file, String version) {}
+
+    /** @param startNanos the {@link System#nanoTime} before which an overwritten file must be noticed */
+    DeltaFileSet(
+            FileStorage storage, FooterCache footers, DeltaSchema schema, List<LoggedFile> files, long startNanos) {
+        this.storage = storage;
+        checkNanos = startNanos;
         this.schema = schema;
         this.files = files;
         int count = files.size() <= MAX_FOOTER_COUNT ? files.size() : SAMPLED_FILE_COUNT;
@@ -58,11 +69,16 @@ final class DeltaFileSet {
                 .mapToObj(index ->
                         files.get((int) ((long) index * files.size() / count)).file())
                 .toList();
-        openedFiles = ColumnarFile.loadReadableFiles(
+        versionedFiles = ColumnarFile.loadReadableFiles(
                 schema.location(),
                 selected,
-                file -> file.loadFooter(storage, footers, schema),
-                file -> FooterCache.estimateSizeBytes(file.footer()));
+                file -> {
+                    FooterCache.CurrentFile current =
+                            footers.getCurrentFile(storage, file.entry(), file.modificationMillis(), startNanos);
+                    return new OpenedFile(new DeltaParquetFile(schema, file, current.footer()), current.version());
+                },
+                opened -> FooterCache.estimateSizeBytes(opened.file().footer()));
+        openedFiles = versionedFiles.stream().map(OpenedFile::file).toList();
         hasUnreadableFile = openedFiles.size() < count;
         long openedRowCount =
                 openedFiles.stream().mapToLong(DeltaParquetFile::countLiveRows).sum();
@@ -79,6 +95,25 @@ final class DeltaFileSet {
                 .flatMap(file -> file.footer().rowGroups().stream().map(group -> file.createSamplePart(storage, group)))
                 .toList();
         sampler = new TableSampler(parts.size(), parts::get);
+    }
+
+    /** Returns false if an opened file was overwritten or removed before {@code startNanos}. It costs one request for each. */
+    boolean isCurrent(long startNanos) {
+        if (checkNanos - startNanos < 0) {
+            long nowNanos = System.nanoTime();
+            List<Boolean> matches = ColumnarFile.loadReadableFiles(
+                    schema.location(),
+                    versionedFiles,
+                    opened -> opened.version()
+                            .equals(FooterCache.fetchVersion(
+                                    storage, opened.file().entry())),
+                    _ -> 0);
+            if (matches.size() < versionedFiles.size() || matches.contains(false)) {
+                return false;
+            }
+            checkNanos = nowNanos;
+        }
+        return true;
     }
 
     private long estimateRowCount(LoggedFile logged) {

@@ -27,6 +27,7 @@ import io.delta.kernel.utils.CloseableIterator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -46,6 +47,8 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
     private static final Pattern LOG_FILE_NAME =
             Pattern.compile("\\d{20}(\\..+)?\\.(json|parquet|crc)|" + LogVerifier.LAST_CHECKPOINT_NAME);
 
+    private static final Pattern COMMIT_LOCATION = Pattern.compile(DIRECTORY_NAME + "/\\d{20}\\.json$");
+
     /** @param files ordered by location, so that a new checkpoint changes no plan; loaded at the first call */
     record Version(DeltaSchema schema, TableDefinition definition, Supplier<List<LoggedFile>> files) {}
 
@@ -61,15 +64,11 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
 
     /** @param version null for the latest */
     Version readVersion(@Nullable TableVersion version) {
-        KernelEngine engine = new KernelEngine(new KernelFileSystem(
-                storage,
-                location,
-                logFiles,
-                version instanceof TableVersion.AsOf
-                        ? storage.listAllFiles(location + "/" + DIRECTORY_NAME)
-                        : Map.of()));
+        Map<String, Instant> fileTimes =
+                version instanceof TableVersion.AsOf ? storage.listAllFiles(location + "/" + DIRECTORY_NAME) : Map.of();
+        KernelEngine engine = new KernelEngine(new KernelFileSystem(storage, location, logFiles, fileTimes));
         return KernelEngine.translateErrors(location, () -> {
-            Snapshot snapshot = loadSnapshot(engine, version);
+            Snapshot snapshot = loadSnapshot(engine, version, fileTimes);
             DeltaSchema schema = DeltaSchema.create(location, snapshot, computeCommitStamp(snapshot.getVersion()));
             return new Version(
                     schema,
@@ -94,12 +93,12 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
                         .collect(Collectors.joining(","));
     }
 
-    private Snapshot loadSnapshot(KernelEngine engine, @Nullable TableVersion version) {
+    private Snapshot loadSnapshot(KernelEngine engine, @Nullable TableVersion version, Map<String, Instant> fileTimes) {
         Table table = Table.forPath(engine, KernelFileSystem.ROOT);
         Snapshot latest = table.getLatestSnapshot(engine);
         if (version == null
                 || (version instanceof TableVersion.AsOf(long epochMillis)
-                        && latest.getTimestamp(engine) <= epochMillis)) {
+                        && computeCommitMillis(engine, latest, fileTimes) <= epochMillis)) {
             new LogVerifier(this).checkLatestVersion(latest.getVersion());
             return latest;
         }
@@ -120,6 +119,21 @@ public record DeltaLog(FileStorage storage, String location, List<FileEntry> log
                         StandardErrorCode.NOT_SUPPORTED,
                         "A Delta table has no branches or tags; its versions are numbers");
         };
+    }
+
+    /** Without in-commit timestamps, Delta Lake takes a commit as at least a millisecond later than its predecessor. */
+    private long computeCommitMillis(KernelEngine engine, Snapshot latest, Map<String, Instant> fileTimes) {
+        if (Boolean.parseBoolean(latest.getTableProperties().get("delta.enableInCommitTimestamps"))) {
+            return latest.getTimestamp(engine);
+        }
+        long millis = Long.MIN_VALUE;
+        for (FileEntry file : logFiles) {
+            Instant time = fileTimes.get(file.location());
+            if (time != null && COMMIT_LOCATION.matcher(file.location()).find()) {
+                millis = Math.max(millis + 1, time.toEpochMilli());
+            }
+        }
+        return Math.max(millis, latest.getTimestamp(engine));
     }
 
     private TableDefinition describeTable(Snapshot snapshot, DeltaSchema schema) {

@@ -52,7 +52,8 @@ public final class DeltaTable implements TableContents {
             FooterCache footers,
             VersionKey key,
             DeltaLog.Version version,
-            Supplier<List<LoggedFile>> files) {}
+            Supplier<List<LoggedFile>> files,
+            long startNanos) {}
 
     private final Source source;
     private final Supplier<BitSet> fileIndexes;
@@ -70,8 +71,10 @@ public final class DeltaTable implements TableContents {
                                 source.version().schema(),
                                 fileIndexes.get().stream()
                                         .mapToObj(source.files().get()::get)
-                                        .toList()),
-                        DeltaFileSet::findCacheableBytes));
+                                        .toList(),
+                                source.startNanos()),
+                        DeltaFileSet::findCacheableBytes,
+                        cached -> cached.isCurrent(source.startNanos())));
     }
 
     /** @param requested null for the latest version */
@@ -90,7 +93,7 @@ public final class DeltaTable implements TableContents {
                 loaded -> OptionalLong.of(
                         loaded.stream().mapToLong(LoggedFile::estimateHeapBytes).sum())));
         return new DeltaTable(
-                new Source(cache, footers, key, version, files),
+                new Source(cache, footers, key, version, files, System.nanoTime()),
                 () -> toBitSet(IntStream.range(0, files.get().size())));
     }
 

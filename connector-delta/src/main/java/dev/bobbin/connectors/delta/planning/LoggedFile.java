@@ -55,6 +55,9 @@ record LoggedFile(DeltaFile file, String statistics) {
     /** Writers truncate timestamp bounds to milliseconds, and historical zone offsets to minutes. */
     private static final long TIMESTAMP_MARGIN_MICROS = 61_000_000;
 
+    /** Spark's legacy time parser policy writes earlier bounds with other zone offsets, in the Julian calendar and without their era. */
+    private static final String FIRST_RELIABLE_YEAR = "1901";
+
     static LoggedFile create(DeltaSchema schema, AddFile action) {
         String path = PartitionNames.unescapeText(action.getPath());
         String location = ABSOLUTE_PATH.matcher(action.getPath()).lookingAt() ? path : schema.location() + "/" + path;
@@ -130,6 +133,11 @@ record LoggedFile(DeltaFile file, String statistics) {
         }
         if (type instanceof VarcharType) {
             return widenTextBound(bound.asString(), isMaximum);
+        }
+        if ((type == SimpleType.DATE || type instanceof TimestampType)
+                && bound.asString().compareTo(FIRST_RELIABLE_YEAR) < 0
+                && !bound.asString().startsWith("+")) {
+            return Value.NULL;
         }
         long margin = isMaximum ? TIMESTAMP_MARGIN_MICROS : -TIMESTAMP_MARGIN_MICROS;
         return switch (DeltaTypes.parseValue(type, bound.asString()).orElse(Value.NULL)) {

@@ -4,8 +4,6 @@ import dev.bobbin.connectors.delta.schema.DeltaSchema;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileEntry;
-import dev.bobbin.filesystem.FileStorage;
-import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.spi.HiddenColumns;
 import java.util.List;
 import java.util.Optional;
@@ -31,9 +29,5 @@ public record DeltaFile(
         }
         int index = schema.partitionColumns().indexOf(column);
         return index < 0 ? Optional.empty() : Optional.of(partitionValues.get(index));
-    }
-
-    public DeltaParquetFile loadFooter(FileStorage storage, FooterCache footers, DeltaSchema schema) {
-        return new DeltaParquetFile(schema, this, footers.getFooter(storage, entry, modificationMillis));
     }
 }

@@ -23,7 +23,7 @@ public record DeltaSplit(
             throw new BobbinException(
                     ConnectorErrorCode.FILE_CHANGED,
                     ("File %s was overwritten after the coordinator read its footer, which Delta Lake forbids."
-                                    + " Restore the file, or restart the coordinators if the table's log describes the new one")
+                                    + " Repeat the query")
                             .formatted(file.entry().location()));
         }
         DeltaFile currentFile = new DeltaFile(
