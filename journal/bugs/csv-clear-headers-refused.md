@@ -6,3 +6,5 @@
 - **Fix:** A word over numbers, or in lower case over capitalized values, outweighs the format of another name. `NA` is not a name, a row in the fixed-width format of all others is data even if it is the header in another case, and a short row is refused only if it could end in all the trailing delimiters.
 - **Cost:** As in 0.2.0, a first data row with such a word and no number is taken for the header. Still open: capitalized names with `;` over text, below a title of one word, are refused.
 - **Test:** `TextMisreadTest`, and an expected failure in `KnownTextIssuesTest`.
+- **Why it stays:** `Depots`, an empty line, `Name;City` and `A;Leeds` are also the bytes of one column `Depots` with a NULL and two values. No reader can tell
+  them apart, so either guess returns wrong rows for the other file.

@@ -5,7 +5,7 @@
   quote.
 - **Cause:** The inference read up to 32 files at once, with buffers of up to 32 MB, and built a tree of 25 times each JSON value's size.
 - **Fix:** A JSON container of over 64 kB parses its children on access. A coordinator inspects one file with a row of over 512 kB at a time for each GB of
-  its heap, and does not sample such a file.
+  its heap, and does not sample such a file. Hive's text tables share that limit.
 - **Failed attempts:** None.
 - **Cost:** Such files are inspected in turn, and give no statistics. A large JSON value is scanned once for each level of large containers. Not timed.
 - **Test:** `LargeRowTest`.

@@ -42,6 +42,9 @@ final class LocalListing extends SimpleFileVisitor<Path> {
     private final Predicate<String> ignoresFileName;
     private final DirectoryFilter filter;
     private final SequencedMap<Path, VisitedPath> visitedPaths = new LinkedHashMap<>();
+    /** The paths of the previous walk that this one has not reached. Their names are not tested again, since a caller reserves memory for each. */
+    private final Map<Path, VisitedPath> previousPaths;
+
     private final List<Path> directories = new ArrayList<>();
     private final List<FileEntry> files = new ArrayList<>();
     private boolean hasChanged;
@@ -49,7 +52,12 @@ final class LocalListing extends SimpleFileVisitor<Path> {
     private @Nullable Path removedPath;
 
     private LocalListing(
-            Path root, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter) {
+            Path root,
+            Predicate<String> includesName,
+            Predicate<String> ignoresFileName,
+            DirectoryFilter filter,
+            Map<Path, VisitedPath> previousPaths) {
+        this.previousPaths = previousPaths;
         this.filter = filter;
         this.root = root;
         this.includesName = includesName;
@@ -60,8 +68,9 @@ final class LocalListing extends SimpleFileVisitor<Path> {
     static List<FileEntry> listFiles(
             Path root, Predicate<String> includesName, Predicate<String> ignoresFileName, DirectoryFilter filter)
             throws IOException {
+        Map<Path, VisitedPath> previousPaths = new HashMap<>();
         for (int attempt = 1; ; attempt++) {
-            LocalListing listing = new LocalListing(root, includesName, ignoresFileName, filter);
+            LocalListing listing = new LocalListing(root, includesName, ignoresFileName, filter, previousPaths);
             listing.walkTree(root);
             listing.addNewEntries();
             // In reverse order, each directory is checked after its files.
@@ -69,6 +78,8 @@ final class LocalListing extends SimpleFileVisitor<Path> {
                 listing.verifyPath(visited);
             }
             if (listing.hasChanged && attempt < MAX_ATTEMPT_COUNT) {
+                previousPaths = listing.visitedPaths;
+                listing.directories.forEach(previousPaths::remove);
                 continue;
             }
             if (listing.replacedDirectory != null) {
@@ -165,7 +176,7 @@ final class LocalListing extends SimpleFileVisitor<Path> {
 
     @Override
     public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) throws IOException {
-        if (isExcluded(path) || hasIgnoredName(path)) {
+        if (isExcluded(path) || (previousPaths.remove(path) == null && hasIgnoredName(path))) {
             return FileVisitResult.CONTINUE;
         }
         if (!attributes.isRegularFile()) {

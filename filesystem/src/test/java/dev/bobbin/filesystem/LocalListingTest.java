@@ -47,6 +47,31 @@ class LocalListingTest {
     }
 
     @Test
+    void testsTheNameOfAFileOnceInAllWalks() throws IOException {
+        Path directory = writeFiles("table", ".csv", "1");
+        Path replacement = Files.writeString(root.resolve("next"), "22");
+        List<String> names = new ArrayList<>();
+        List<FileEntry> files = storage.listFiles(
+                directory.toString(),
+                _ -> true,
+                name -> {
+                    names.add(name);
+                    if (names.size() == 3) {
+                        assertThat(replacement
+                                        .toFile()
+                                        .renameTo(directory
+                                                .resolve(names.getFirst())
+                                                .toFile()))
+                                .isTrue();
+                    }
+                    return false;
+                },
+                DirectoryFilter.INCLUDE_ALL);
+        assertThat(files).extracting(FileEntry::sizeBytes).containsExactlyInAnyOrder(1L, 1L, 2L);
+        assertThat(names).containsExactlyInAnyOrder("a.csv", "b.csv", "c.csv");
+    }
+
+    @Test
     void failsIfAFileIsRenamedDuringEveryWalk() throws IOException {
         Files.writeString(root.resolve("a"), "1");
         assertThatThrownBy(() -> storage.listFiles(root.toString(), name -> {

@@ -209,8 +209,13 @@ final class TableLoader {
             return Optional.empty();
         }
         TransactionalFormats.rejectStaleFiles(storage, files);
+        // An export without rows and a header has only an empty file.
+        boolean readsEmptyCsvFiles = !declaration.inferColumns()
+                && Boolean.FALSE.equals(declaration.textOptions().header())
+                && files.stream().noneMatch(FileKind::isDataFile);
         Map<FileKind, List<FileEntry>> filesByKind = files.stream()
-                .filter(FileKind::isDataFile)
+                .filter(file -> FileKind.isDataFile(file)
+                        || (readsEmptyCsvFiles && file.location().endsWith(".csv")))
                 .collect(Collectors.groupingBy(
                         file -> Objects.requireNonNullElseGet(declaration.format(), () -> FileKind.of(file)),
                         TreeMap::new,

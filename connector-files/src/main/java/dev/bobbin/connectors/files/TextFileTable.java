@@ -101,7 +101,7 @@ record TextFileTable(
                 infersColumns && columns.stream().allMatch(column -> scannedNames.contains(column.name()));
         return SplitSource.of(heads.stream().mapMulti((head, splits) -> {
             long sizeBytes = head.entry().sizeBytes();
-            long count = TextFile.isCompressed(head.entry()) ? 1 : Math.ceilDiv(sizeBytes, splitBytes);
+            long count = TextFile.isCompressed(head.entry()) ? 1 : Math.max(1, Math.ceilDiv(sizeBytes, splitBytes));
             long rangeBytes = sizeBytes / count;
             List<String> pathColumns =
                     head.pathColumns().stream().filter(scannedNames::contains).toList();

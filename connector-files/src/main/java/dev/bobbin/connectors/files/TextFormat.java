@@ -15,6 +15,7 @@ import dev.bobbin.core.vector.VectorBuilder;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.text.CsvRecords;
+import dev.bobbin.formats.text.LargeRowPermit;
 import dev.bobbin.formats.text.RowRange;
 import dev.bobbin.formats.text.TextColumn;
 import dev.bobbin.formats.text.TextFile;

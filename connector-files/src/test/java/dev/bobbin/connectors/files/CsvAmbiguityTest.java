@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bytes that two writers use with different meanings are refused, and a declaration selects either meaning. {@code ~} is a line break. */
 class CsvAmbiguityTest extends TextTableFixture {
@@ -188,5 +189,34 @@ class CsvAmbiguityTest extends TextTableFixture {
     private String formatDeclaredRows(String declaration) throws IOException {
         writeFile("_schema.json", declaration);
         return formatRows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,amount\n--,------\n1,9\n2,10\n",
+                "amount\n-----------\n9\n10\n",
+                "id | amount\n--- | ---\n1 | 9\n"
+            })
+    void refusesTheDashesBelowAHeaderUntilTheyAreDeclaredAsData(String text) throws IOException {
+        writeFile("a.csv", text);
+        assertThatThrownBy(this::readRows).hasMessageContainingAll("line 2", "dashes", "skipRows");
+        writeFile("_schema.json", "{\"header\": true}");
+        assertThat(formatRows()).startsWith("--");
+    }
+
+    @Test
+    void readsAFirstRowOfShortDashes() throws IOException {
+        writeFile("a.csv", "name,city\n-,--\nAnn,Leeds\n");
+        assertThat(formatRows()).isEqualTo("-,--~Ann,Leeds");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(2 rows)", "(2 rows affected)"})
+    void refusesTheRowCountOfAClientBelowOneColumn(String footer) throws IOException {
+        writeFile("a.csv", "amount\n9\n10\n" + footer + "\n");
+        assertThatThrownBy(this::readRows).hasMessageContainingAll("line 4", "row count", "totalsRow");
+        writeFile("_schema.json", "{\"totalsRow\": false}");
+        assertThat(formatRows()).isEqualTo("9~10~" + footer);
     }
 }

@@ -8,13 +8,6 @@ import org.junit.jupiter.api.Test;
 
 class KnownTextIssuesTest extends TextTableFixture {
     @Test
-    @ExpectedFailure("csv-late-values-refused")
-    void readsALateNumberThatPrecedesTheTextOfItsColumn() throws IOException {
-        writeFile("a.csv", "id,note\n" + "1,\n".repeat(50_000) + "2,4711\n3,late\n");
-        assertThatCode(this::readRows).doesNotThrowAnyException();
-    }
-
-    @Test
     @ExpectedFailure("csv-clear-headers-refused")
     void readsCapitalizedNamesBelowATitleOfOneWord() throws IOException {
         writeFile("a.csv", "Depots\n\nName;City\nA;Leeds\nB;York\n");

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.Table;
+import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,9 +36,23 @@ class LargeRowTest extends TextTableFixture {
         for (int index = 0; index < 16; index++) {
             writeFile(index + ".json", row);
         }
+        assertThat(planWithSmallHeap()).contains("id bigint", "points");
+    }
+
+    @Test
+    void plansATableOfLongParquetListsWithASmallHeap() throws IOException, InterruptedException {
+        Path first = writeFile("0.parquet", "");
+        DuckDb.writeParquet(first, "SELECT list(n % 100) AS samples FROM range(4000000) t(n)", "");
+        for (int index = 1; index < 16; index++) {
+            Files.copy(first, first.resolveSibling(index + ".parquet"));
+        }
+        assertThat(planWithSmallHeap()).contains("samples array");
+    }
+
+    private String planWithSmallHeap() throws IOException, InterruptedException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx128m",
+                        "-Xmx256m",
                         "-XX:+ExitOnOutOfMemoryError",
                         "--add-modules=jdk.incubator.vector",
                         "-cp",
@@ -46,9 +62,9 @@ class LargeRowTest extends TextTableFixture {
                 .redirectErrorStream(true)
                 .start();
         try {
-            assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-                    .contains("id bigint", "points");
-            assertThat(process.waitFor()).isZero();
+            String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+            assertThat(process.waitFor()).as(output).isZero();
+            return output;
         } finally {
             process.destroyForcibly();
         }

@@ -117,6 +117,15 @@ class TextFormatTest extends TextTableFixture {
         assertThat(formatRows()).isEqualTo(expectedRows);
     }
 
+    /** 0.5 shows that the point is a decimal point, so the late value changes nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50_000})
+    void pointOfThreeDigitsBelowFractionsIsAFractionInAnyRow(int fractionCount) throws IOException {
+        writeFile("a.csv", "b;c\n" + "x;0.5\n".repeat(fractionCount) + "x;1.234");
+        assertThat(describeColumns()).isEqualTo("b varchar, c double");
+        assertThat(formatRows()).isEqualTo("x,0.5~".repeat(fractionCount) + "x,1.234");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             a.csv   | c       | 12345       | 02134

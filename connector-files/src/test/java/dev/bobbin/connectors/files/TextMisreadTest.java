@@ -23,6 +23,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Text files that have a plausible wrong reading give the right rows or an error, and ordinary files that resemble them need no
@@ -206,5 +207,18 @@ class TextMisreadTest extends TextTableFixture {
 
     private static String expandText(String text) {
         return text.replace('~', '\n').replace('>', '\t').replace('^', '\uFEFF');
+    }
+
+    @Test
+    void readsALateNumberThatPrecedesTheTextOfItsColumn() throws IOException {
+        writeFile("a.csv", "id,note\n" + "1,\n".repeat(50_000) + "2,4711\n3,late\n");
+        assertThat(formatRows()).endsWith("2,4711~3,late");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n/a~9~10", "9~n/a", "7,25~1250,5", "31.12.2023~19.04.2024"})
+    void refusesLateValuesThatWouldBeOrderedAsText(String values) throws IOException {
+        writeFile("a.csv", "id;note\n" + "1;\n".repeat(50_000) + "2;" + values.replace("~", "\n2;") + "\n");
+        assertThatThrownBy(this::readRows).hasMessageContainingAll("column note", "_schema.json");
     }
 }

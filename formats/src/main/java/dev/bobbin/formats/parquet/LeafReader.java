@@ -4,6 +4,7 @@ import static dev.bobbin.formats.parquet.page.ParquetErrors.checkFormat;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.VectorBuilder;
@@ -132,6 +133,7 @@ final class LeafReader implements AutoCloseable {
 
     private void appendEntries(int count) {
         if (entryCount + count > repetitionLevels.length) {
+            ThreadControl.checkArraySize(2L * Integer.BYTES * (entryCount + count));
             repetitionLevels = Arrays.copyOf(repetitionLevels, 2 * (entryCount + count));
             definitionLevels = Arrays.copyOf(definitionLevels, repetitionLevels.length);
         }

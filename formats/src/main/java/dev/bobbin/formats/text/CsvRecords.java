@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Texts;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
@@ -52,7 +53,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     private final List<Cells> firstRows;
     private final QuotedEmptyCell quotedEmptyCell;
 
-    /** The columns without a sampled value in which this range has had text, so that no later value changes their type. */
+    /** The columns without a sampled value in which the file has ordinary text, so that no later value changes their type. */
     private final Set<String> textColumns = new HashSet<>();
 
     /** By cell index, whether the first rows have a number whose point cannot group digits. */
@@ -119,7 +120,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         for (int index = 0; index < header.size(); index++) {
             String name = index == 0 && hasRowNumbers
                     ? UNNAMED_COLUMN
-                    : header.get(index).strip().toLowerCase(Locale.ROOT);
+                    : toKey(header.get(index)).toLowerCase(Locale.ROOT);
             if (!name.isEmpty() && columnIndexes.put(name, index) != null) {
                 throw file.createError(
                         headerOffset,
@@ -149,6 +150,34 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         }
         skipToOffset(range.start());
         file.prefetchRows(endOffset);
+    }
+
+    /** The names of a header lose their padding. Declared ones that name the cells are exact. */
+    private String toKey(String name) {
+        return Boolean.FALSE.equals(options.header()) ? name : name.strip();
+    }
+
+    /** Returns whether any row of the file has ordinary text at {@code index}, so that the column would be text if all rows were inspected. */
+    private boolean hasOrdinaryText(int index) {
+        try (TextFile reopened = file.reopen()) {
+            CsvRecords rows = new CsvRecords(reopened, options, RowRange.ALL);
+            for (Cells cells = rows.readDataRow(); cells != null; cells = rows.readDataRow()) {
+                ThreadControl.yieldIfNeeded();
+                if (index < cells.getCount()
+                        && isOrdinaryText(cells.getText(index).strip())) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    private boolean isOrdinaryText(String text) {
+        return !text.isEmpty()
+                && !nullValues.contains(text)
+                && (mayBeCode(text)
+                        || (TypeInference.inferType(List.of(text)) instanceof VarcharType
+                                && LocalNotations.isOrdinaryText(text)));
     }
 
     /** Every range of a file reads the same first rows, so all agree on what those show. */
@@ -302,7 +331,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
     @Override
     public BiPredicate<TextRecord, VectorBuilder> createCanonicalAppender(TextColumn column) {
-        int index = columnIndexes.getOrDefault(column.name().strip(), -1);
+        int index = columnIndexes.getOrDefault(toKey(column.name()), -1);
         if (index < 0) {
             return (_, _) -> false;
         }
@@ -408,7 +437,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
 
         @Override
         public Optional<Value> findValue(TextColumn column) {
-            Integer index = columnIndexes.get(column.name().strip());
+            Integer index = columnIndexes.get(toKey(column.name()));
             return index == null ? Optional.empty() : Optional.of(parseCell(column, index));
         }
 
@@ -445,17 +474,23 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 return Value.NULL;
             }
             requireUnambiguous(column, index, text);
-            if (column.type() == SimpleType.UNKNOWN && (textColumns.contains(column.name()) || mayBeCode(text))) {
+            if (column.type() == SimpleType.UNKNOWN) {
+                String stripped = text.strip();
+                if (!textColumns.contains(column.name())
+                        && !stripped.isEmpty()
+                        && !nullValues.contains(stripped)
+                        && !LocalNotations.isMarker(stripped)) {
+                    if (!isOrdinaryText(stripped) && !hasOrdinaryText(index)) {
+                        throw createError(column.describeMismatch(column.type(), cell));
+                    }
+                    textColumns.add(column.name());
+                }
                 return Value.of(text);
             }
             boolean ambiguous = column.inferred() && Types.isNumeric(column.type()) && mayBeCode(text);
-            Value value = column.parseValue(column.type(), text)
+            return column.parseValue(column.type(), text)
                     .filter(_ -> !ambiguous)
                     .orElseThrow(() -> createError(column.describeMismatch(column.type(), cell)));
-            if (column.type() == SimpleType.UNKNOWN && !text.isBlank() && !nullValues.contains(text.strip())) {
-                textColumns.add(column.name());
-            }
-            return value;
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.bobbin.core.error.Texts;
 import dev.bobbin.formats.text.CsvTokenizer.Cells;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class CsvRowValidator {
     private static final Splitter LINE_SPLITTER = Splitter.onPattern("[\r\n]+");
 
+    private static final Pattern ROW_COUNT = Pattern.compile("\\(\\d+ rows?( affected)?\\)");
+    private static final Pattern DASHES = Pattern.compile(":?-*+:?");
+
     private final List<String> header;
     private final List<Cells> firstRows;
     private final boolean hasHeaderRow;
+    private final long underlineOffset;
+    private final boolean refusesRowCounts;
     private final boolean mayBeUnquotedTsv;
     private final int minCellCount;
     private final int firstUnnamedIndex;
@@ -36,6 +42,10 @@ final class CsvRowValidator {
         this.firstRows = firstRows;
         this.minCellCount = minCellCount;
         hasHeaderRow = !Boolean.FALSE.equals(options.header());
+        underlineOffset = options.header() == null && !firstRows.isEmpty() && isUnderline(header, firstRows.getFirst())
+                ? firstRows.getFirst().offset()
+                : -1;
+        refusesRowCounts = header.size() == 1 && !Boolean.FALSE.equals(options.totalsRow());
         mayBeUnquotedTsv = options.delimiter() == null && delimiter.equals("\t");
         firstUnnamedIndex = IntStream.range(1, header.size())
                 .filter(index -> header.get(index).isBlank())
@@ -47,6 +57,17 @@ final class CsvRowValidator {
                 .filter(cells -> header.size() == 1 && !equalsHeader(header, cells))
                 .map(cells -> CellPatterns.toCharacterClasses(cells.getText(0)))
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns whether each of {@code cells} has at least three dashes, or as many as its name has characters, and one has several. */
+    private static boolean isUnderline(List<String> header, Cells cells) {
+        List<String> texts = cells.getTexts().stream().map(String::strip).toList();
+        return texts.size() == header.size()
+                && texts.stream().anyMatch(text -> text.contains("--"))
+                && IntStream.range(0, texts.size())
+                        .allMatch(index -> DASHES.matcher(texts.get(index)).matches()
+                                && texts.get(index).length()
+                                        >= Math.min(3, header.get(index).strip().length()));
     }
 
     static String describeHeader(List<String> header) {
@@ -68,6 +89,16 @@ final class CsvRowValidator {
                 && !isRowOfCodes(cells)) {
             return "the header is repeated; if this row is data, set header to false, skipRows and columns in "
                     + TextOptions.DECLARATION_FILE_NAME;
+        }
+        if (cells.offset() == underlineOffset) {
+            return "the row has only dashes, as sqlcmd writes them below the header; in %s, set header to false, skipRows and columns to skip it, or header to true if it is data"
+                    .formatted(TextOptions.DECLARATION_FILE_NAME);
+        }
+        if (refusesRowCounts
+                && cells.getFirstByte(0) == '('
+                && ROW_COUNT.matcher(cells.getText(0)).matches()) {
+            return "the row looks like the row count that psql or sqlcmd writes; remove it, or set totalsRow to false in %s if it is data"
+                    .formatted(TextOptions.DECLARATION_FILE_NAME);
         }
         if (mayBeUnquotedTsv && mayBeSeveralRows(cells)) {
             return "a value starts with a quote and continues over lines that may be separate rows; quote that value, or if this is one row, set delimiter in "

@@ -68,6 +68,19 @@ final class LocalNotations {
     private long valueCount;
     private boolean hasOrdinaryText;
 
+    static boolean isMarker(String text) {
+        return MISSING_VALUE.matcher(text).matches()
+                || NumberText.isNonFiniteWord(text)
+                || SPREADSHEET_ERROR.matcher(text).matches();
+    }
+
+    /** Returns whether {@code text} alone shows that its column is not one of numbers or dates. */
+    static boolean isOrdinaryText(String text) {
+        LocalNotations notations = new LocalNotations();
+        notations.addValue(text, false);
+        return notations.hasOrdinaryText;
+    }
+
     void addValue(String text, boolean isInFirstRow) {
         if (hasOrdinaryText) {
             return;
@@ -84,9 +97,7 @@ final class LocalNotations {
         } else if (DATE.matcher(text).matches()) {
             valueCount++;
             causes.add(Cause.LOCAL_DATE);
-        } else if (MISSING_VALUE.matcher(text).matches()
-                || NumberText.isNonFiniteWord(text)
-                || SPREADSHEET_ERROR.matcher(text).matches()) {
+        } else if (isMarker(text)) {
             causes.add(Cause.MARKER);
         } else if (isInFirstRow && UNIT.matcher(text).matches()) {
             causes.add(Cause.FIRST_ROW);

@@ -5,9 +5,7 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
-import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -28,11 +26,6 @@ public record TextColumn(String name, Type type, boolean inferred, int paddedSca
 
     /** Returns the value that {@code text} spells in {@code valueType}, which is the column's type or a part of it. */
     Optional<Value> parseValue(Type valueType, String text) {
-        if (valueType == SimpleType.UNKNOWN) {
-            return TypeInference.inferType(List.of(text.strip())) instanceof VarcharType
-                    ? Optional.of(Value.of(text))
-                    : Optional.empty();
-        }
         if (inferred && valueType instanceof TimestampType && text.indexOf(':') < 0) {
             return Optional.empty();
         }
@@ -46,7 +39,8 @@ public record TextColumn(String name, Type type, boolean inferred, int paddedSca
                 return Optional.empty();
             }
         }
-        return TextValues.parse(valueType, text);
+        return TextValues.parse(valueType, text)
+                .or(() -> inferred ? Optional.empty() : TextValues.parseExtendedYear(valueType, text));
     }
 
     /** @param valueType the column's type, or the part of it that {@code text} does not fit */

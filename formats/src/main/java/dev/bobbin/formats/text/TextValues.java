@@ -20,6 +20,8 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.io.NumberInput;
@@ -31,6 +33,8 @@ public final class TextValues {
     private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
     private static final Pattern TIMESTAMP =
             Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?");
+    private static final Pattern EXTENDED_YEAR = Pattern.compile("[+-]?\\d{4,7}(?=-)");
+    private static final int DAYS_PER_400_YEARS = 146_097;
     private static final int NANOSECOND_PRECISION = 9;
 
     private TextValues() {}
@@ -57,6 +61,35 @@ public final class TextValues {
         } catch (NumberFormatException | ArithmeticException | DateTimeException _) {
             return Optional.empty();
         }
+    }
+
+    /** Like {@link #parse} for a date or a timestamp whose year is negative or has over four digits. Such text alone may be a code. */
+    static Optional<Value> parseExtendedYear(Type type, String text) {
+        Matcher year = EXTENDED_YEAR.matcher(text);
+        if (!year.lookingAt()) {
+            return Optional.empty();
+        }
+        // The calendar repeats after 400 years.
+        int number = Integer.parseInt(year.group());
+        long shiftDays = (long) DAYS_PER_400_YEARS * (Math.floorDiv(number, 400) - 5);
+        Optional<Value> shifted = parse(type, (2000 + Math.floorMod(number, 400)) + text.substring(year.end()));
+        try {
+            return shifted.map(value -> switch (value) {
+                case Value.LongValue(long day)
+                when type == SimpleType.DATE -> Value.of((long) Math.toIntExact(day + shiftDays));
+                case Value.LongValue(long micros)
+                when type instanceof TimestampType -> Value.of(addDays(micros, shiftDays));
+                case Value.Int128Value(long micros, long fraction)
+                when type instanceof TimestampType -> new Value.Int128Value(addDays(micros, shiftDays), fraction);
+                default -> null;
+            });
+        } catch (ArithmeticException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static long addDays(long micros, long dayCount) {
+        return Math.addExact(micros, Math.multiplyExact(dayCount, TimeUnit.DAYS.toMicros(1)));
     }
 
     /** Returns what {@code text} looks like. A code of digits looks like a number. */

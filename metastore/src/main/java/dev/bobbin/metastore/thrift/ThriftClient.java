@@ -12,12 +12,14 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.apache.commons.io.IOUtils;
 
 /** Calls one of several equivalent servers over pooled connections. After a failure, the next call goes to the next server. It is thread-safe. */
@@ -45,6 +47,12 @@ public final class ThriftClient {
      * @throws UncheckedIOException if the request may or may not have run
      */
     public ThriftStruct callMethod(String method, ThriftStruct arguments) {
+        return callMethod(method, arguments, _ -> Optional.empty());
+    }
+
+    /** Like {@link #callMethod(String, ThriftStruct)}, and treats a result for which {@code outageFinder} gives a cause like a lost connection. */
+    ThriftStruct callMethod(
+            String method, ThriftStruct arguments, Function<ThriftStruct, Optional<String>> outageFinder) {
         try {
             if (!permits.tryAcquire(timeoutMillis, TimeUnit.MILLISECONDS)) {
                 throw new UncheckedIOException(
@@ -56,13 +64,15 @@ public final class ThriftClient {
         }
         try {
             return exchangeMessages(
-                    new ThriftCodec.Message(ThriftCodec.CALL, method, sequenceNumber.incrementAndGet(), arguments));
+                    new ThriftCodec.Message(ThriftCodec.CALL, method, sequenceNumber.incrementAndGet(), arguments),
+                    outageFinder);
         } finally {
             permits.release();
         }
     }
 
-    private ThriftStruct exchangeMessages(ThriftCodec.Message request) {
+    private ThriftStruct exchangeMessages(
+            ThriftCodec.Message request, Function<ThriftStruct, Optional<String>> outageFinder) {
         Connection idle = idleConnections.poll();
         int index = idle == null ? serverIndex.get() : idle.serverIndex();
         Socket socket = idle == null ? new Socket() : idle.socket();
@@ -73,6 +83,11 @@ public final class ThriftClient {
             reply = ThriftCodec.readMessage(connection.input());
             if (reply.sequenceNumber() != request.sequenceNumber()) {
                 throw new ProtocolException("The reply belongs to another request");
+            }
+            Optional<String> outage =
+                    reply.type() == ThriftCodec.REPLY ? outageFinder.apply(reply.body()) : Optional.empty();
+            if (outage.isPresent()) {
+                throw new IOException(outage.get());
             }
             idleConnections.add(connection);
         } catch (IOException | IllegalArgumentException e) {

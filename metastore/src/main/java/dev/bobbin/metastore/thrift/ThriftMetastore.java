@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A Hive Metastore of version 2.3 or later. */
@@ -40,6 +41,10 @@ public final class ThriftMetastore implements HiveMetastore {
     /** The field of each method's result that holds a NoSuchObjectException. */
     private static final Map<String, Integer> NOT_FOUND_FIELDS =
             Map.of("get_table_req", 2, "get_table_statistics_req", 1);
+
+    /** A MetaException names its cause only in its message. These are failures of the server's database, or of a server behind it. */
+    private static final Pattern BACKEND_FAILURE = Pattern.compile(
+            "(JDO\\w*|Nucleus\\w*|SQL(Transient|Recoverable|NonTransientConnection)\\w*|TTransport)Exception");
 
     private final ThriftClient client;
     private final MetastoreCalls calls;
@@ -221,13 +226,23 @@ public final class ThriftMetastore implements HiveMetastore {
 
     private ThriftStruct callMethod(String action, String method, Object... arguments) {
         return calls.call(action, UncheckedIOException.class::isInstance, () -> {
-            ThriftStruct result = client.callMethod(method, ThriftStruct.of(arguments));
+            ThriftStruct result = client.callMethod(
+                    method,
+                    ThriftStruct.of(arguments),
+                    reply -> findException(method, reply).filter(BACKEND_FAILURE.asPredicate()));
             checkState(!result.fields().isEmpty(), "%s returned no result", method);
-            int fieldId = result.fields().keySet().iterator().next();
-            if (fieldId != 0 && fieldId != NOT_FOUND_FIELDS.getOrDefault(method, 0)) {
-                throw new IllegalStateException(result.getStruct(fieldId).getString(1));
-            }
+            findException(method, result).ifPresent(message -> {
+                throw new IllegalStateException(message);
+            });
             return result;
         });
+    }
+
+    /** Returns the message of a declared exception other than NoSuchObjectException. */
+    private static Optional<String> findException(String method, ThriftStruct result) {
+        return result.fields().keySet().stream()
+                .filter(fieldId -> fieldId != 0 && !fieldId.equals(NOT_FOUND_FIELDS.get(method)))
+                .findFirst()
+                .map(fieldId -> result.getStruct(fieldId).getString(1));
     }
 }

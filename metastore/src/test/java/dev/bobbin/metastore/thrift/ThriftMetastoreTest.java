@@ -57,6 +57,20 @@ class ThriftMetastoreTest {
     }
 
     @Test
+    void failsOverFromAServerWhoseDatabaseIsDown() throws IOException {
+        ThriftMetastore metastore = createClient(
+                Duration.ofMinutes(1),
+                startServer((request, socket) -> socket.getOutputStream()
+                        .write(encodeReply(
+                                request,
+                                1,
+                                ThriftStruct.of("javax.jdo.JDODataStoreException: Communications link failure")))),
+                startServer(
+                        (request, socket) -> socket.getOutputStream().write(encodeReply(request, 0, List.of("a")))));
+        assertThat(metastore.listDatabases()).containsExactly("a");
+    }
+
+    @Test
     void silentServerGivesANamedError() throws IOException {
         ThriftMetastore metastore = createClient(
                 Duration.ofMillis(50),

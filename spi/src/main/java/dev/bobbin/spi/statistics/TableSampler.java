@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.Batch;
@@ -38,6 +40,21 @@ public final class TableSampler {
 
     /** A longer string is sampled as its prefix, and a larger nested value as NULL. */
     private static final int MAX_VALUE_BYTES = 2048;
+
+    /** The read of a nested column ends once the sample has omitted this much of a part. */
+    private static final long MAX_OMITTED_NESTED_BYTES = 32 << 20;
+
+    private static final long MAX_ARRAY_BYTES = 8 << 20;
+
+    /** A few encoded bytes can be a list of any length, whose read takes a multiple of {@link #MAX_ARRAY_BYTES} before it fails. */
+    private static final int MAX_CONCURRENT_NESTED_READS =
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 29, 1, MAX_PART_COUNT);
+
+    private static final ThreadControl SIZE_LIMIT = new ThreadControl(() -> {}, sizeBytes -> {
+        if (sizeBytes > MAX_ARRAY_BYTES) {
+            throw new BobbinException(StandardErrorCode.NOT_SUPPORTED, "The values are too large for a sample");
+        }
+    });
 
     /** Consecutive rows of the table, such as a row group. */
     public record Part(long rowCount, Function<Column, ColumnSource> opener) {}
@@ -110,7 +127,10 @@ public final class TableSampler {
         VectorBuilder values = VectorBuilder.create(column.type(), 0);
         List<Integer> blockSizes = new ArrayList<>();
         long omittedBytes = 0;
-        for (PartSample sample : ParallelLoader.loadAll(parts, part -> readPart(part, column))) {
+        Function<Part, PartSample> reader = part -> SIZE_LIMIT.call(() -> readPart(part, column));
+        for (PartSample sample : isNested(column)
+                ? ParallelLoader.loadCancellably(parts, MAX_CONCURRENT_NESTED_READS, reader)
+                : ParallelLoader.loadAll(parts, reader)) {
             values.appendAll(sample.values());
             blockSizes.addAll(sample.blockSizes());
             omittedBytes += sample.omittedBytes();
@@ -168,6 +188,10 @@ public final class TableSampler {
         try (ColumnSource source = part.opener().apply(column)) {
             long batchStart = 0;
             while (values.size() < sampledRows.length) {
+                if (omittedBytes > MAX_OMITTED_NESTED_BYTES && isNested(column)) {
+                    omittedBytes = omittedBytes / values.size() * sampledRows.length;
+                    break;
+                }
                 int rowCount = source.advance();
                 checkState(rowCount > 0, "A sampled part has fewer than %s rows", part.rowCount());
                 int[] rows = new int[Math.min(rowCount, sampledRows.length)];
@@ -186,11 +210,18 @@ public final class TableSampler {
                 throw e;
             }
             // An unreadable part fails the queries that scan it, and no others.
-            while (values.size() < sampledRows.length) {
-                values.appendValue(Value.NULL);
-            }
+        }
+        while (values.size() < sampledRows.length) {
+            values.appendValue(Value.NULL);
         }
         return new PartSample(values.build(), blockSizes, omittedBytes);
+    }
+
+    private static boolean isNested(Column column) {
+        return switch (column.type().getRepresentation()) {
+            case ARRAY, MAP, ROW -> true;
+            default -> false;
+        };
     }
 
     /** Appends {@code vector} within {@link #MAX_VALUE_BYTES} for each value, and returns the bytes that this omits. */

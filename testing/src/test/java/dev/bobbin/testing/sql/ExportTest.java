@@ -2,7 +2,6 @@ package dev.bobbin.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,8 +94,12 @@ class ExportTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"SELECT 1 AS a WHERE false", "SELECT DATE '-0001-01-01' AS a", "SELECT 1 AS a, 2 AS \" a\""})
-    @ExpectedFailure("csv-export-unreadable")
+            strings = {
+                "SELECT 1 AS a WHERE false",
+                "SELECT DATE '-0001-01-01' AS a",
+                "SELECT 1 AS a, 2 AS \" a\"",
+                "SELECT DATE '12000-02-29' AS a, TIMESTAMP '12000-02-29 01:02:03.5' AS b, TIMESTAMP '-0004-02-29 23:00:00' AS c"
+            })
     void readsBackEveryCsvExport(String query) {
         sql.execute("CREATE TABLE t WITH (format = 'CSV', skip_header_line_count = 0) AS " + query);
         sql.assertRows("TABLE t", query);

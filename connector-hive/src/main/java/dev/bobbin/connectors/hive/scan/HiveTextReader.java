@@ -12,6 +12,7 @@ import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.VectorBuilder;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.formats.text.LargeRowPermit;
 import dev.bobbin.formats.text.RowRange;
 import dev.bobbin.formats.text.TextFile;
 import dev.bobbin.formats.text.TextLines;
@@ -35,13 +36,14 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
     private static final int MAX_INSPECTED_LINE_COUNT = 4096;
     private static final int MAX_INSPECTED_BYTES = 4 << 20;
 
-    /** The first rows of a file, and the row count of the whole file that their size implies. */
+    /** The first rows of a file, and the row count of the whole file that their size implies. Large rows are not sampled. */
     public record Head(TableSampler.Part rows, long estimatedRowCount) {}
 
     private record DecodedLine(IntFunction<Value> values, int sizeBytes) {}
 
     public Head inspectHead() {
-        try (TextFile text = new TextFile(storage, file.entry())) {
+        try (LargeRowPermit permit = new LargeRowPermit();
+                TextFile text = new TextFile(storage, file.entry(), permit::acquire)) {
             Iterator<TextLines.Line> lines = selectDataLines(new TextLines(text, RowRange.ALL), RowRange.ALL);
             int lineCount = 0;
             for (long offset = 0;
@@ -49,10 +51,11 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
                     lineCount++) {
                 offset = lines.next().offset();
             }
+            RowRange inspected = new RowRange(0, text.getOffset());
             return new Head(
                     new TableSampler.Part(
-                            lineCount,
-                            column -> openRows(new TextFile(storage, file.entry()), RowRange.ALL, List.of(column))),
+                            permit.isHeld() ? 0 : lineCount,
+                            column -> openRows(new TextFile(storage, file.entry()), inspected, List.of(column))),
                     Math.round(lineCount / text.getReadFraction()));
         }
     }

@@ -1,10 +1,10 @@
-package dev.bobbin.connectors.files;
+package dev.bobbin.formats.text;
 
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 
 /** Bounds the number of files with large rows that the queries of a coordinator inspect at once. One inspection owns an instance. */
-final class LargeRowPermit implements AutoCloseable {
+public final class LargeRowPermit implements AutoCloseable {
     /** The buffers and the values of a row can take a quarter of this. */
     private static final long HEAP_BYTES_PER_PERMIT = 1L << 30;
 
@@ -14,7 +14,7 @@ final class LargeRowPermit implements AutoCloseable {
     private boolean isHeld;
 
     /** Waits for the permit, unless it is held. */
-    void acquire() {
+    public void acquire() {
         if (!isHeld) {
             try {
                 PERMITS.acquire();
@@ -26,7 +26,7 @@ final class LargeRowPermit implements AutoCloseable {
         }
     }
 
-    boolean isHeld() {
+    public boolean isHeld() {
         return isHeld;
     }
 
