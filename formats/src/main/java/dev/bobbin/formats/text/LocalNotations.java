@@ -4,7 +4,6 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -101,10 +100,10 @@ final class LocalNotations {
             causes.add(Cause.MARKER);
         } else if (isInFirstRow && UNIT.matcher(text).matches()) {
             causes.add(Cause.FIRST_ROW);
-        } else if (QUANTITY.matcher(text) instanceof Matcher quantity && quantity.matches()) {
+        } else if (QUANTITY.matcher(text).matches()) {
             valueCount++;
             causes.add(Cause.LOCAL_NUMBER);
-            addUnits(Set.of(quantity.group(1)));
+            addUnits(Set.of(QUANTITY.matcher(text).replaceFirst("$1")));
         } else {
             hasOrdinaryText = true;
         }
