@@ -23,20 +23,20 @@ import java.util.Optional;
 /** Raises the errors of unreadable values above the outermost barrier, so that a hidden row fails no query. A column that the barrier's own operators read stays as it is. */
 public record ScanErrorDeferral(ColumnAllocator allocator) {
     public LogicalNode rewrite(LogicalNode node) {
-        return node instanceof BarrierNode(LogicalNode input) && ConnectorPushdown.canHaveUnreadableValues(input)
-                ? deferErrors(input)
+        return node instanceof BarrierNode barrier && ConnectorPushdown.canHaveUnreadableValues(barrier)
+                ? deferErrors(barrier, barrier.input())
                 : node.rewriteInputs(this::rewrite);
     }
 
-    private LogicalNode deferErrors(LogicalNode input) {
+    private LogicalNode deferErrors(BarrierNode barrier, LogicalNode input) {
         if (input instanceof ComputeNode compute) {
-            return compute.withInput(deferErrors(compute.input()));
+            return compute.withInput(deferErrors(barrier, compute.input()));
         }
         BitSet deferredIds = Columns.subtract(input.getOutputIds(), LogicalNodes.getReferencedIds(input));
         List<Assignment> checks = new ArrayList<>();
         LogicalNode rewritten = LogicalNodes.rewriteBottomUp(
                 input, node -> node instanceof ScanNode scan ? replaceColumns(scan, deferredIds, checks) : node);
-        return ComputeNode.create(new BarrierNode(rewritten), checks);
+        return ComputeNode.create(barrier.withInput(rewritten), checks);
     }
 
     /** Adds the definition of each replaced output to {@code checks}. */
