@@ -128,6 +128,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Where the time goes on one machine](time-on-one-machine.md)
 - [The leader's work for each task and machine](leader-fan-out.md)
 - [Scaling from 18 to 250 machines](scaling-on-machines.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 
 ## Testing
 
