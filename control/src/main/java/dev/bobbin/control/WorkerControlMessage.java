@@ -98,7 +98,7 @@ public sealed interface WorkerControlMessage {
      *
      * @param hedged whether they were the first two of three, so that a preferred node may be absent without having failed
      * @param partitionSizesBytes empty if the output has too many partitions to report
-     * @param epochMillis the worker's clock at the attempt's end, which gives the ages of {@code files}
+     * @param epochMillis the worker's clock when it sent this, which gives the ages of {@code files}
      */
     record AttemptSucceeded(
             AttemptId attemptId,
@@ -109,7 +109,12 @@ public sealed interface WorkerControlMessage {
             List<FileFingerprint> files,
             long epochMillis,
             AttemptStatistics statistics)
-            implements AttemptResult {}
+            implements AttemptResult {
+        public AttemptSucceeded withEpochMillis(long newEpochMillis) {
+            return new AttemptSucceeded(
+                    attemptId, output, hedged, inlineCopy, partitionSizesBytes, files, newEpochMillis, statistics);
+        }
+    }
 
     /** @param unavailableInput the input object of which no replica could be read, if that is the cause */
     record AttemptFailed(

@@ -11,6 +11,7 @@ import dev.bobbin.control.WorkerControlMessage.AssignSpoolNodes;
 import dev.bobbin.control.WorkerControlMessage.AttemptFailed;
 import dev.bobbin.control.WorkerControlMessage.AttemptResult;
 import dev.bobbin.control.WorkerControlMessage.AttemptStarted;
+import dev.bobbin.control.WorkerControlMessage.AttemptSucceeded;
 import dev.bobbin.control.WorkerControlMessage.CancelAttempts;
 import dev.bobbin.control.WorkerControlMessage.Command;
 import dev.bobbin.control.WorkerControlMessage.DefineStage;
@@ -122,7 +123,11 @@ final class Worker {
                         listProgress(),
                         slots.listAttemptIds(AttemptPriority.SHORT),
                         slots.listAttemptIds(AttemptPriority.MEDIUM),
-                        List.copyOf(results.values()),
+                        results.values().stream()
+                                .map(result -> result instanceof AttemptSucceeded succeeded
+                                        ? succeeded.withEpochMillis(System.currentTimeMillis())
+                                        : result)
+                                .toList(),
                         stages.keySet().stream()
                                 .map(StageKey::queryId)
                                 .distinct()

@@ -238,6 +238,20 @@ class WorkerTest {
                 .containsExactly(unacknowledged);
     }
 
+    /** The leader derives the ages of the attempt's files from that time. */
+    @Test
+    void resultThatANewLeaderGetsHasTheTimeOfThatReport() throws InterruptedException {
+        defineStage(0, ONE_ROW, new StageOutput.Single(), Map.of());
+        startAttempt(0, 0, Map.of());
+        long endEpochMillis = ((AttemptSucceeded) runAttempts()).epochMillis();
+        Thread.sleep(20);
+
+        send(new AnnounceLeader(2, LOG_ID));
+
+        assertThat(((AttemptSucceeded) ((Register) reports.getLast()).results().getFirst()).epochMillis())
+                .isGreaterThan(endEpochMillis);
+    }
+
     @Test
     void repeatedStartRunsOnceAndCancelledAttemptReportsNothing() {
         defineStage(0, ONE_ROW, new StageOutput.Single(), Map.of());

@@ -248,7 +248,7 @@ final class StatementEndpoints {
         QueryStatus status = last ? ServiceCalls.await(service.getStatus(queryId)) : awaitSubmission(queryId);
         StatementResponse response = createResponse(call, status, last ? QueryState.FINISHED.name() : "FINISHING");
         if (!last && status.failure() != null && status.millisSinceStart() < MAX_POLL_WAIT.toMillis()) {
-            return response.fail(status.failure());
+            return response.fail(addResumeHint(status, status.failure()));
         }
         response.setColumns(ResultColumnEncoder.encodeColumns(SUBMISSION_COLUMNS, isParametric(call, status)));
         if (last) {
@@ -273,13 +273,17 @@ final class StatementEndpoints {
         return ServiceCalls.await(service.getStatusAfterBarrier(queryId));
     }
 
+    private static Failure addResumeHint(QueryStatus status, Failure failure) {
+        return status.resumable()
+                ? failure.withMessage(
+                        failure.message() + "\nTo continue from its saved work: CALL system.runtime.resume_query('"
+                                + status.queryId() + "')")
+                : failure;
+    }
+
     private HttpReply createPollReply(HttpCall call, QueryStatus status) throws InterruptedException {
         if (status.failure() != null) {
-            String hint = status.resumable()
-                    ? "\nTo continue from its saved work: CALL system.runtime.resume_query('" + status.queryId() + "')"
-                    : "";
-            return createResponse(call, status, status.state().name())
-                    .fail(status.failure().withMessage(status.failure().message() + hint));
+            return createResponse(call, status, status.state().name()).fail(addResumeHint(status, status.failure()));
         }
         if (status.result() == null) {
             return createResponse(call, status, status.state().name())

@@ -106,6 +106,30 @@ class GatewayRoutingTest {
     }
 
     @Test
+    void resumeWaitsForItsFullCluster() {
+        client.sendForJson("PUT", "/api/v1/clusters/c1", "{\"maxLiveQueries\": 1}");
+        RawClient transaction = client.withHeader("X-Trino-Transaction-Id", "20270107_120000_00001_c1");
+        JsonNode running = transaction.poll(transaction.post("wait"));
+        JsonNode resume = client.post("CALL system.runtime.resume_query('q_c1')");
+        assertThat(getClusterId(resume)).isEqualTo("gateway");
+
+        deployment.clusters.getFirst().releaseAll();
+        transaction.finish(running);
+        assertThat(getClusterId(client.finish(resume))).isEqualTo("c1");
+    }
+
+    @Test
+    void errorOfASubmissionNamesTheCallThatResumesIt() {
+        JsonNode submission = client.post("CALL system.runtime.submit_query('wait')");
+        ScriptedQuery query = deployment.getQuery(submission);
+        query.resumable = true;
+        query.uncommittedFailure = Failure.of(StandardErrorCode.EXCEEDED_TIME_LIMIT, "Time limit");
+
+        assertThat(client.finish(submission).at("/error/message").asString())
+                .contains("resume_query('" + getId(submission) + "')");
+    }
+
+    @Test
     void refusedStatementIsInTheHistory() {
         deployment.clusters.forEach(
                 cluster -> cluster.refusal = Failure.of(StandardErrorCode.QUERY_QUEUE_FULL, "The queue is full"));
