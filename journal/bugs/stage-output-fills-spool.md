@@ -10,4 +10,10 @@
 - **Cost:** Repair and compaction are sure of 2.5% of a node instead of 5%. Other large queries still wait, for up to 30 s, and so do small
   ones once their own output has filled the extra space.
 - **Test:** `SpoolCapacityTest.stageOutputOfOneUserDelaysNoSmallQueryOfAnother`,
-  `WriteFaultTest.aSmallQueryCanWriteToANodeThatALargeOneHasFilled`. `stageOutputThatBarelyExceedsTheSpoolDelaysNoLargeQueryOfAnother` is an expected failure.
+  `WriteFaultTest.aSmallQueryCanWriteToANodeThatALargeOneHasFilled`.
+
+## Large queries
+
+A query that needed between 95% and 97.5% of the spool passed the sample's test, filled the spool, and then waited 30 s for space that only it held. It now
+fails at its first refused write if it holds all but 1% of the space for task output and is projected to need more. It can no longer be saved by a spool node that
+joins within those 30 s. `stageOutputThatBarelyExceedsTheSpoolDelaysNoLargeQueryOfAnother` tests it.

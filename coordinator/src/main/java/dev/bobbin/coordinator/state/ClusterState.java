@@ -166,7 +166,8 @@ public final class ClusterState {
         }
         latestEpochMillis = entry.epochMillis();
         EntryEffects effects = new EntryEffects();
-        TaskTransitions transitions = new TaskTransitions(spoolNodes, sequence, entry.epochMillis(), effects);
+        TaskTransitions transitions =
+                new TaskTransitions(spoolNodes, knownWorkers, sequence, entry.epochMillis(), effects);
         for (LogRecord record : entry.records()) {
             if (record instanceof QueryRecord queryRecord) {
                 QueryId queryId = record instanceof LogRecord.AttemptRecord

@@ -7,6 +7,7 @@ import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.spool.SavedObject;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,9 +83,13 @@ public record Task(
                 + countFailures(WorkerControlMessage.MEMORY_CONTENTION_ERROR_NAME);
     }
 
-    /** Beside the attempts of other queries, a full heap is weaker evidence against a task. */
-    boolean hasExhaustedMemoryRetries() {
-        return countFailures(WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME) >= MAX_OUT_OF_MEMORY_FAILURES
+    /** Beside the attempts of other queries, or on a worker with less memory than another, a full heap is weaker evidence against a task. */
+    boolean hasExhaustedMemoryRetries(Predicate<String> isLargestWorkerId) {
+        return getFailedAttempts().stream()
+                                .filter(attempt -> hasFailedWith(attempt, WorkerControlMessage.OUT_OF_MEMORY_ERROR_NAME)
+                                        && isLargestWorkerId.test(attempt.workerId()))
+                                .count()
+                        >= MAX_OUT_OF_MEMORY_FAILURES
                 || countMemoryFailures() >= MAX_FAILED_ATTEMPTS;
     }
 
@@ -92,9 +97,12 @@ public record Task(
         return attempts.isEmpty()
                 ? 0
                 : (int) getFailedAttempts().stream()
-                        .filter(attempt -> attempt.failure() != null
-                                && attempt.failure().name().equals(errorName))
+                        .filter(attempt -> hasFailedWith(attempt, errorName))
                         .count();
+    }
+
+    private static boolean hasFailedWith(AttemptSummary attempt, String errorName) {
+        return attempt.failure() != null && attempt.failure().name().equals(errorName);
     }
 
     Task withAttempt(AttemptSummary attempt) {

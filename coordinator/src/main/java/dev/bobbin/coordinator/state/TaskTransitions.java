@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.state;
 
+import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.api.AttemptState;
 import dev.bobbin.core.error.Failure;
@@ -19,7 +20,12 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the records of one log entry that concern attempts and their objects. */
-record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, long epochMillis, EntryEffects effects) {
+record TaskTransitions(
+        Map<String, SpoolEndpoint> spoolNodes,
+        Map<String, WorkerInfo> knownWorkers,
+        long sequence,
+        long epochMillis,
+        EntryEffects effects) {
     void commit(Query query, Task task, AttemptSummary attempt, SavedObject output) {
         TaskId taskId = attempt.attemptId().taskId();
         StageState stage = query.getStage(taskId.stageId());
@@ -95,7 +101,7 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
             }
         } else if (!failure.retryable()) {
             failUnlessRestorable(query, task, failure);
-        } else if (stage.getTask(taskId.taskIndex()).hasExhaustedMemoryRetries()) {
+        } else if (stage.getTask(taskId.taskIndex()).hasExhaustedMemoryRetries(this::isLargestWorker)) {
             String message = "Task %s ran out of memory again, on a worker without other tasks of its stage: %s"
                     .formatted(taskId, failure.message());
             failQuery(query, Failure.of(StandardErrorCode.EXCEEDED_LOCAL_MEMORY_LIMIT, message));
@@ -127,6 +133,13 @@ record TaskTransitions(Map<String, SpoolEndpoint> spoolNodes, long sequence, lon
         } else {
             failQuery(query, failure);
         }
+    }
+
+    private boolean isLargestWorker(String workerId) {
+        WorkerInfo worker = knownWorkers.get(workerId);
+        return worker == null
+                || knownWorkers.values().stream()
+                        .allMatch(other -> other.taskMemoryBytes() <= worker.taskMemoryBytes());
     }
 
     private void failQuery(Query query, Failure taskFailure) {

@@ -48,7 +48,7 @@ final class ClusterOptions {
     /** How often a transfer of {@link #taskDemands} stalls its attempt. */
     double stallsPerGigabyte;
 
-    /** Whether each attempt reads and checks every input object, which takes producers times consumers steps. If not, results are not checked. */
+    /** Whether each attempt reads and checks every input object, which takes producers times consumers steps. If not, it uses the checksums in its stage's descriptor. */
     boolean readsInputs = true;
 
     int chunkBytes = 512 << 10;

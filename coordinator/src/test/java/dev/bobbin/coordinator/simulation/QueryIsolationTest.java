@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query that makes the scheduler throw, stops leaders or exhausts memory fails alone. */
 class QueryIsolationTest {
@@ -341,6 +342,37 @@ class QueryIsolationTest {
 
         assertThat(client.failure).isNull();
         assertThat(client.status.statistics().failedAttemptCount()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void taskThatExceedsSmallWorkersWaitsForASilentLargeOne(boolean startsOnLargeWorker) {
+        SimulatedWorker large = cluster.workers.getFirst();
+        List<SimulatedWorker> small = cluster.workers.subList(1, cluster.workers.size());
+        small.forEach(worker -> worker.crash(true));
+        small.forEach(worker -> worker.isSmall = true);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, startsOnLargeWorker ? 10_000 : 100));
+        cluster.events.runUntil("the attempt", 10_000, () -> !startsOnLargeWorker || hasRunningAttempt());
+        large.pause();
+        small.forEach(SimulatedProcess::start);
+        cluster.events.runFor(90_000);
+        large.resume();
+
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
+    void taskThatExceedsSmallWorkersFailsIfTheLargeOneStaysSilent() {
+        cluster.workers.stream().skip(1).forEach(worker -> worker.isSmall = true);
+        cluster.log.getLeader().crash(true);
+        cluster.events.runFor(10_000);
+        cluster.workers.getFirst().pause();
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 100));
+
+        assertThat(cluster.runUntilDone(client)).isBetween(120_000L, 4 * 125_000L);
+        assertThat(client.failure.name()).isEqualTo("EXCEEDED_LOCAL_MEMORY_LIMIT");
     }
 
     @Test

@@ -2,16 +2,17 @@ package dev.bobbin.coordinator.simulation;
 
 import static dev.bobbin.coordinator.simulation.InvariantChecker.check;
 
+import dev.bobbin.coordinator.scheduler.query.QueryDeadlines;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
+import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.StageReleased;
 import dev.bobbin.coordinator.state.LogRecord.WinnerAbsent;
 import dev.bobbin.coordinator.state.LogRecord.WinnerRestored;
 import dev.bobbin.core.serialization.RecordCodec;
 import dev.bobbin.core.session.Session;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
@@ -26,8 +27,7 @@ final class RandomScenario {
     final SimulatedCluster cluster;
     private final EventQueue events;
     private final RandomFaults faults;
-    private final Set<SimulatedClient> timeLimitedClients = new HashSet<>();
-    private final Set<SimulatedClient> resumingClients = new HashSet<>();
+    private final Map<SimulatedClient, SimulatedClient> failedByResumingClient = new HashMap<>();
     private boolean resumesQueries;
 
     RandomScenario(long seed, InsertedBug bug) {
@@ -130,13 +130,12 @@ final class RandomScenario {
     }
 
     private void resumeAfterFailure(SimulatedClient client, Session session) {
-        timeLimitedClients.add(client);
         client.endListener = () -> {
             boolean resumable = client.status != null && client.status.resumable();
             for (int count = resumable ? 1 + events.random.nextInt(2) : 0; count > 0; count--) {
                 boolean hasTimeLimit = events.random.nextBoolean();
                 SimulatedClient next = cluster.resume(client, hasTimeLimit ? addTimeLimit(session) : session);
-                resumingClients.add(next);
+                failedByResumingClient.put(next, client);
                 if (hasTimeLimit) {
                     resumeAfterFailure(next, session);
                 }
@@ -160,8 +159,8 @@ final class RandomScenario {
             check(
                     (name.equals("USER_CANCELED") && client.canceled)
                             || (name.equals("DIVISION_BY_ZERO") && userError)
-                            || (name.equals("EXCEEDED_TIME_LIMIT") && timeLimitedClients.contains(client))
-                            || (name.equals("QUERY_NOT_RESUMABLE") && resumingClients.contains(client))
+                            || (name.equals("EXCEEDED_TIME_LIMIT") && hasReachedTimeLimit(client))
+                            || (name.equals("QUERY_NOT_RESUMABLE") && hasLostCheckpoint(client))
                             || client.spec.getDefectErrorNames().contains(name)
                             || isOnlyVictimOfException(client)
                             || (name.equals("TRANSACTION_CONFLICT")
@@ -179,6 +178,34 @@ final class RandomScenario {
                     "P2: saved work is never recomputed",
                     client.queryId::toString);
         }
+    }
+
+    private static boolean hasReachedTimeLimit(SimulatedClient client) {
+        return client.endMillis - client.submissionMillis >= QueryDeadlines.getMaxRunMillis(client.session);
+    }
+
+    /** Returns whether another call has resumed the same query, or its checkpoint was released for a cause that occurred. */
+    private boolean hasLostCheckpoint(SimulatedClient client) {
+        SimulatedClient failed = failedByResumingClient.get(client);
+        return failed != null
+                && cluster.log.entries.stream()
+                        .flatMap(entry -> entry.records().stream())
+                        .anyMatch(record -> switch (record) {
+                            case LogRecord.CheckpointAdopted adopted ->
+                                adopted.failedQueryId().equals(failed.queryId)
+                                        && !adopted.queryId().equals(client.queryId);
+                            case LogRecord.CheckpointReleased released ->
+                                released.queryId().equals(failed.queryId)
+                                        && explainsRelease(released.reason(), failed, client);
+                            default -> false;
+                        });
+    }
+
+    private boolean explainsRelease(String reason, SimulatedClient failed, SimulatedClient resuming) {
+        return reason.equals("spool space was short")
+                ? isSpoolSmall() || faults.injectedKinds.contains(RandomFaults.Kind.SPOOL_FULL_DISK)
+                : reason.equals("query.resume-retention has passed")
+                        && resuming.endMillis - failed.submissionMillis >= RESULT_RETENTION_MILLIS;
     }
 
     private boolean isOnlyVictimOfException(SimulatedClient client) {
@@ -225,7 +252,7 @@ final class RandomScenario {
             String outcome =
                     client.stopped ? "client gone" : client.failure == null ? "FINISHED" : client.failure.name();
             counts.merge((client.spec.changesCatalog() ? "changes: " : "queries: ") + outcome, 1L, Long::sum);
-            if (resumingClients.contains(client)) {
+            if (failedByResumingClient.containsKey(client)) {
                 counts.merge(
                         (client.spec.changesCatalog() ? "resumed changes: " : "resumed queries: ") + outcome,
                         1L,

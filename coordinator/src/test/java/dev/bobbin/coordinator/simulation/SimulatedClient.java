@@ -29,6 +29,8 @@ final class SimulatedClient {
 
     final QuerySpec spec;
     final String user;
+    final Session session;
+    final long submissionMillis;
     final List<Long> pages = new ArrayList<>();
     QueryId queryId;
     QueryStatus status;
@@ -51,6 +53,8 @@ final class SimulatedClient {
         this.events = cluster.events;
         this.spec = spec;
         this.user = session.user();
+        this.session = session;
+        this.submissionMillis = events.getMillis();
         this.target = cluster.clientsStartAtLeader ? cluster.log.getLeader() : events.drawElement(cluster.coordinators);
         call(requests -> requests.register(sql, session, gatewayWaitMillis), registered -> {
             cluster.checker.onRegistrationAcknowledged(registered.queryId());
@@ -123,9 +127,7 @@ final class SimulatedClient {
         endListener.run();
         if (spec.changesCatalog() && queryId != null) {
             cluster.catalog.onOutcomeReported(queryId, endFailure);
-        } else if (endFailure == null
-                && cluster.options.readsInputs
-                && !spec.hasBehavior(QuerySpec.Behavior.NOT_DETERMINISTIC)) {
+        } else if (endFailure == null && !spec.hasBehavior(QuerySpec.Behavior.NOT_DETERMINISTIC)) {
             InvariantChecker.check(pages.equals(spec.computeExpectedPages()), "P1: exact rows", queryId::toString);
         }
     }

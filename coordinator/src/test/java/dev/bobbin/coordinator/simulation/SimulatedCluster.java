@@ -62,6 +62,7 @@ final class SimulatedCluster {
     private final Map<QueryId, QuerySpec> specsById = new HashMap<>();
     private final Map<String, SimulatedSpoolNode> spoolNodesById = new HashMap<>();
     private final IdentityHashMap<byte[], StageDescriptor> descriptors = new IdentityHashMap<>();
+    private final IdentityHashMap<StageDescriptor, Long> inputHashes = new IdentityHashMap<>();
 
     SimulatedCluster(EventQueue events, ClusterOptions options) {
         this.options = options;
@@ -198,6 +199,16 @@ final class SimulatedCluster {
 
     StageDescriptor decodeDescriptor(byte[] encoded) {
         return descriptors.computeIfAbsent(encoded, _ -> RecordCodec.decode(encoded, StageDescriptor.class));
+    }
+
+    /** Returns what an attempt computes from reading every input object, at the cost of one pass for each descriptor. */
+    long hashInputs(StageDescriptor descriptor, List<Integer> inputIds) {
+        return inputHashes.computeIfAbsent(
+                descriptor,
+                _ -> inputIds.stream()
+                        .flatMap(inputId -> descriptor.inputs().get(inputId).toList().stream())
+                        .mapToLong(SavedObject::checksum)
+                        .reduce(0, QuerySpec::mix));
     }
 
     long drawNetworkDelay() {

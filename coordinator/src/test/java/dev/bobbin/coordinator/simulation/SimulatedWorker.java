@@ -313,9 +313,7 @@ final class SimulatedWorker extends SimulatedProcess {
 
             report(createFailure(attemptId, StandardErrorCode.GENERIC_INTERNAL_ERROR, null, 0));
         } else {
-            if (cluster.options.readsInputs) {
-                cluster.checker.onAttemptAssigned(start, descriptor);
-            }
+            cluster.checker.onAttemptAssigned(start, descriptor);
             cluster.assignments.add(new SimulatedCluster.StartedAttempt(attemptId, this, events.getMillis()));
             if (attemptId.number() > 0) {
                 attempts.putFirst(attemptId, new Attempt(start, descriptor, events.getMillis()));
@@ -521,6 +519,9 @@ final class SimulatedWorker extends SimulatedProcess {
         AttemptId attemptId = attempt.command.attemptId();
         int taskIndex = attemptId.taskId().taskIndex();
         long inputHash = stage.behavior() == Behavior.NOT_DETERMINISTIC ? events.random.nextLong() : 0;
+        if (!cluster.options.readsInputs) {
+            inputHash = cluster.hashInputs(attempt.descriptor, stage.inputIds());
+        }
         for (int inputId : cluster.options.readsInputs ? stage.inputIds() : List.<Integer>of()) {
             for (SavedObject input : attempt.descriptor.inputs().get(inputId).toList()) {
                 OptionalLong content = cluster.readObject(this, input);

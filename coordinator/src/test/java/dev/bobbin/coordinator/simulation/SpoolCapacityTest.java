@@ -8,8 +8,8 @@ import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.spool.SpoolEndpoint;
-import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -240,12 +240,12 @@ class SpoolCapacityTest {
     }
 
     /** Each query needs half of the spool, but its first tasks project almost nothing. */
-    @Test
-    @ExpectedFailure("late-output-fills-spool")
-    void queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn() {
-        options.outputScale = taskIndex -> taskIndex < 150 ? 1 : 1000;
-        SimulatedCluster cluster = SimulatedCluster.start(options);
-        for (int count = 0; count < 3; count++) {
+    @ParameterizedTest
+    @CsvSource({"3, 150, 1", "2, 150, 2", "5, 150, 3", "4, 250, 4", "3, 280, 5"})
+    void queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn(int queryCount, int firstLargeIndex, int seed) {
+        options.outputScale = taskIndex -> taskIndex < firstLargeIndex ? 1 : 150_000 / (300 - firstLargeIndex);
+        SimulatedCluster cluster = SimulatedCluster.start(options, seed);
+        for (int count = 0; count < queryCount; count++) {
             cluster.submit(QuerySpec.of(StageSpec.of(0, 300, List.of(), 1000), StageSpec.of(1, 1, List.of(0), 10)));
         }
 
@@ -272,17 +272,20 @@ class SpoolCapacityTest {
         assertThat(client.failure).isNull();
     }
 
+    /** The overrunning query would hold its space for longer than the default {@code query.max-queued-time} of 12 hours. */
     @Test
     void victimIsTheQueryOverItsReservationAndNotTheLargest() {
-        options.properties.put("query.max-queued-time", "1m");
         SimulatedCluster cluster = SimulatedCluster.start(options);
         SimulatedClient largest = cluster.submit(QuerySpec.of(createStage(0, 240, List.of(), 1000)));
         SimulatedClient overrunning = cluster.submit(QuerySpec.of(
                 StageSpec.of(0, 1, List.of(), 10),
                 createStage(1, 60, List.of(0), 10),
-                StageSpec.of(2, 1, List.of(1), 600_000)));
+                StageSpec.of(2, 1, List.of(1), 13 * SimulatedCluster.TIMEOUT_MILLIS)));
 
-        cluster.clients.forEach(cluster::runUntilDone);
+        cluster.events.runUntil(
+                "both queries",
+                12 * SimulatedCluster.TIMEOUT_MILLIS + 300_000,
+                () -> largest.isDone() && overrunning.isDone());
 
         assertThat(largest.failure).isNull();
         assertThat(overrunning.failure.name()).isEqualTo("SPOOL_CAPACITY_EXCEEDED");
@@ -318,6 +321,48 @@ class SpoolCapacityTest {
 
         assertThat(endless.failure.name()).isEqualTo("SPOOL_CAPACITY_EXCEEDED");
         assertThat(firstToWait.failure).isNull();
+    }
+
+    @Test
+    void oneMuchLargerNodeDoesNotMakeAnEmptySpoolCountAsFull() {
+        options.spoolNodeCount = 3;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.spoolNodes.getFirst().capacityBytes = 10_000 * MEGABYTE;
+        cluster.events.runFor(1000);
+        SimulatedClient failed = createCheckpoint(cluster, 10, 20_000);
+        cluster.events.runFor(10_000);
+
+        SimulatedClient resumed = cluster.resume(failed, Session.of("user", null, null, 0));
+        cluster.runUntilDone(resumed);
+
+        assertThat(resumed.failure).isNull();
+    }
+
+    @Test
+    void refusedWriteReleasesOnlyTheCheckpointsThatItNeeds() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient cheap = createCheckpoint(cluster, 100, 1000);
+        SimulatedClient expensive = createCheckpoint(cluster, 10, 60_000);
+        SimulatedClient writer = cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                createStage(1, 200, List.of(0), 1),
+                StageSpec.of(2, 1, List.of(1), 10)));
+        cluster.runUntilDone(writer);
+
+        assertThat(writer.failure).isNull();
+        assertThat(List.of(cheap, expensive))
+                .extracting(client -> cluster.getDetails(client).status().resumable())
+                .containsExactly(false, true);
+    }
+
+    /** Returns a query that has saved {@code taskCount} tasks of 1 MB, and has then reached its time limit. */
+    private static SimulatedClient createCheckpoint(SimulatedCluster cluster, int taskCount, long taskMillis) {
+        SimulatedClient client = cluster.submit(
+                QuerySpec.of(createStage(0, taskCount, List.of(), taskMillis), StageSpec.of(1, 1, List.of(0), 300_000)),
+                Session.of("user", null, null, 0).withProperties(Map.of("query_max_run_time", "200s")));
+        cluster.runUntilDone(client);
+        assertThat(client.status.resumable()).isTrue();
+        return client;
     }
 
     @Test
@@ -397,7 +442,6 @@ class SpoolCapacityTest {
     }
 
     @Test
-    @ExpectedFailure("stage-output-fills-spool")
     void stageOutputThatBarelyExceedsTheSpoolDelaysNoLargeQueryOfAnother() {
         assertQueryRunsOnFullSpool(
                 QuerySpec.of(createStage(0, 20, List.of(), 10), StageSpec.of(1, 1, List.of(0), 10)), 145);

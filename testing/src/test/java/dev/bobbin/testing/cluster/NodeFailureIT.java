@@ -30,8 +30,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 class NodeFailureIT extends ClusterTestBase {
     @Override
     List<String> getOptions() {
-        return List.of(
-                "--set=query.result-retention=20s", "--set=spool.compaction-delay=1s", "--set=worker.drain-timeout=2s");
+        return List.of("--set=query.result-retention=20s", "--set=spool.compaction-delay=1s");
     }
 
     @Test

@@ -5,7 +5,6 @@ import static dev.bobbin.core.config.Units.formatSize;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -21,6 +20,7 @@ public final class GrowthLimiter {
     private final LiveQueries queries;
     private final SpoolCapacity capacity;
     private final Map<QueryRun, Long> waitStartMillis = new HashMap<>();
+    private final Map<QueryRun, GrowthProjection> projections = new HashMap<>();
 
     public GrowthLimiter(LeaderContext context, LiveQueries queries, SpoolCapacity capacity) {
         this.context = context;
@@ -30,14 +30,21 @@ public final class GrowthLimiter {
 
     public void updateWaits() {
         waitStartMillis.keySet().removeIf(QueryRun::hasEnded);
+        projections.keySet().removeIf(QueryRun::hasEnded);
         long availableBytes = capacity.getFreeBytes() + capacity.getConsumedBytes();
         long capacityBytes = capacity.getCapacityBytes();
         // The space that becomes available when the preceding queries end.
         long expectedBytes = 0;
-        for (QueryRun run : queries.getRunning().stream()
-                .sorted(Comparator.comparingLong(SpoolCapacity::projectGrowthBytes))
+        for (Map.Entry<QueryRun, Long> entry : queries.getRunning().stream()
+                .map(run -> Map.entry(
+                        run,
+                        projections
+                                .computeIfAbsent(run, _ -> new GrowthProjection(run.getState()))
+                                .updateProjection()))
+                .sorted(Map.Entry.comparingByValue())
                 .toList()) {
-            long growthBytes = Math.min(SpoolCapacity.projectGrowthBytes(run), capacityBytes);
+            QueryRun run = entry.getKey();
+            long growthBytes = Math.min(entry.getValue(), capacityBytes);
             boolean shouldWait = availableBytes < MARGIN_FRACTION * capacityBytes
                     && growthBytes > availableBytes
                     && growthBytes <= availableBytes + expectedBytes

@@ -57,14 +57,13 @@ public final class SpaceShortages {
      */
     public void onWriteRefused(QueryRun run, long outageMillis, long outputBytes) {
         releaseConsumedStages(Long.MAX_VALUE);
-        recordFreedSpace(checkpoints.releaseSpace(Long.MAX_VALUE));
         long startMillis = context.getMillis() - outageMillis;
         long neededBytes = Math.max(1, ClusterState.REPLICA_COUNT * outputBytes);
         if (!run.isWaitingFor(QueryRun.WaitCause.SPOOL_SPACE) && capacity.isFull(neededBytes)) {
             run.startWaiting(QueryRun.WaitCause.SPOOL_SPACE, "spool space");
             waitForSpace(run, startMillis, neededBytes);
         } else if (outageMillis >= context.getSettings().spoolSpaceTimeoutMillis()) {
-            resolveShortage(run, startMillis);
+            resolveShortage(run, startMillis, neededBytes);
         }
     }
 
@@ -120,7 +119,7 @@ public final class SpaceShortages {
     }
 
     private void waitForSpace(QueryRun run, long startMillis, long neededBytes) {
-        resolveShortage(run, startMillis);
+        resolveShortage(run, startMillis, neededBytes);
         context.schedule(run.getId(), OutageTimer.getRetryDelayMillis(context.getMillis() - startMillis), () -> {
             if (!run.hasEnded() && capacity.isFull(neededBytes)) {
                 waitForSpace(run, startMillis, neededBytes);
@@ -132,10 +131,17 @@ public final class SpaceShortages {
     }
 
     /** After the timeout, fails the query that is furthest over its reservation, or else the one that waits. */
-    private void resolveShortage(QueryRun waiting, long startMillis) {
-        long remainingBytes = capacity.estimatePeakBytes(waiting) - SpoolCapacity.getNeededBytes(waiting);
-        long freedBytes = endedQueries.releaseResults(Math.max(remainingBytes, getMinUsefulBytes()));
-        recordFreedSpace(freedBytes);
+    private void resolveShortage(QueryRun waiting, long startMillis, long neededBytes) {
+        if (fillsSpoolAlone(waiting, neededBytes)) {
+            failQuery(waiting);
+            return;
+        }
+        long remainingBytes = Math.max(
+                capacity.estimatePeakBytes(waiting) - SpoolCapacity.getNeededBytes(waiting), getMinUsefulBytes());
+        if (context.getMillis() >= nextFailureMillis) {
+            recordFreedSpace(checkpoints.releaseSpace(remainingBytes));
+        }
+        recordFreedSpace(endedQueries.releaseResults(remainingBytes));
         if (context.getMillis()
                 < Math.max(
                         nextFailureMillis, startMillis + context.getSettings().spoolSpaceTimeoutMillis())) {
@@ -147,6 +153,16 @@ public final class SpaceShortages {
                 .max(Comparator.comparingLong(capacity::getOverrunBytes))
                 .or(() -> shouldWaitForResults(waiting, startMillis) ? Optional.empty() : Optional.of(waiting))
                 .ifPresent(this::failQuery);
+    }
+
+    /** Returns whether the query holds nearly all space for task output and needs more than that, so that no wait can help it. */
+    private boolean fillsSpoolAlone(QueryRun run, long neededBytes) {
+        double limitBytes =
+                SpaceLimits.TASK_OUTPUT_FRACTION * capacity.findInstalledBytes().orElse(Long.MAX_VALUE);
+        long nextBytes = SpoolCapacity.getHeldBytes(run) + neededBytes;
+        return capacity.includesDataCaches()
+                && nextBytes > limitBytes - getMinUsefulBytes()
+                && Math.max((double) nextBytes, SpoolCapacity.projectNeededBytes(run.getState())) > limitBytes;
     }
 
     /**

@@ -41,10 +41,16 @@ public final class SpoolCapacity {
         this.nodes = nodes;
     }
 
-    public long getCapacityBytes() {
+    /** Returns the sum of the writable nodes' capacities. */
+    public long getTotalBytes() {
         return nodes.getWritable().stream()
                 .mapToLong(RemoteSpoolNode::getCapacityBytes)
                 .sum();
+    }
+
+    /** Returns the part of {@link #getTotalBytes} that objects of two replicas can fill. */
+    long getCapacityBytes() {
+        return sumPairedBytes(RemoteSpoolNode::getCapacityBytes);
     }
 
     boolean includesDataCaches() {
@@ -95,21 +101,22 @@ public final class SpoolCapacity {
         return ClusterState.REPLICA_COUNT * run.getState().sumSavedBytes(StageState::isNeeded);
     }
 
-    /**
-     * Returns the space that task output may still take. A node's free space counts only up to the other nodes' space for
-     * second replicas.
-     */
+    /** Returns the space that task output may still take. */
     long getFreeBytes() {
         return getFreeBytes(SpaceLimits.TASK_OUTPUT_FRACTION);
     }
 
     private long getFreeBytes(double usableFraction) {
-        LongSummaryStatistics freeBytes = nodes.getWritable().stream()
-                .mapToLong(node -> node.getWritableBytes(usableFraction))
-                .summaryStatistics();
-        return freeBytes.getCount() == 0
+        return sumPairedBytes(node -> node.getWritableBytes(usableFraction));
+    }
+
+    /** A node's space counts only up to the other nodes' space for second replicas. */
+    private long sumPairedBytes(ToLongFunction<RemoteSpoolNode> sizeBytes) {
+        LongSummaryStatistics sizes =
+                nodes.getWritable().stream().mapToLong(sizeBytes).summaryStatistics();
+        return sizes.getCount() == 0
                 ? 0
-                : Math.min(freeBytes.getSum(), ClusterState.REPLICA_COUNT * (freeBytes.getSum() - freeBytes.getMax()));
+                : Math.min(sizes.getSum(), ClusterState.REPLICA_COUNT * (sizes.getSum() - sizes.getMax()));
     }
 
     /** Returns false if too few nodes accept writes, since that is not a lack of space. */
@@ -182,15 +189,6 @@ public final class SpoolCapacity {
                         - sumReplicatedBytes(
                                 query.getStages(), stage -> stage.getPlan().estimatedOutputBytes());
         return (long) (projectNeededBytes(query) + Math.max(0, laterBytes));
-    }
-
-    /** Returns the projected size of the unsaved output of those needed stages whose saved tasks are representative. */
-    static long projectGrowthBytes(QueryRun run) {
-        return (long) sumReplicatedBytes(
-                run.getState().getStages(),
-                stage -> stage.isNeeded() && stage.hasRepresentativeOutput()
-                        ? Math.max(0, stage.estimateOutputBytes() - stage.getSavedBytes())
-                        : 0);
     }
 
     /** Returns the peak of this step or the next, assuming that the next writes as much as this one. */

@@ -220,7 +220,7 @@ final class StatusReporter {
                         .sum(),
                 queries.getRunning().stream().mapToInt(tasks::countQueuedTasks).sum(),
                 estimateDesiredThreadCount(),
-                capacity.getCapacityBytes(),
+                capacity.getTotalBytes(),
                 spool.getNodes().getAll().stream()
                         .filter(RemoteSpoolNode::isReachable)
                         .mapToLong(RemoteSpoolNode::getUsedBytes)

@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.scheduler.task;
 
 import dev.bobbin.coordinator.api.NodeState;
+import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.scheduler.worker.RemoteWorker;
 import dev.bobbin.coordinator.scheduler.worker.SlotClass;
 import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
@@ -24,13 +25,18 @@ final class MemoryIsolation {
     /** One worker in this many, rounded up, may be reserved for a task that runs alone. */
     private static final int EXCLUSIVE_WORKER_DIVISOR = 4;
 
+    private static final long RECHECK_INTERVAL_MILLIS = 1000;
+
+    private final LeaderContext context;
     private final WorkerPool workers;
     private final TaskRegistry registry;
     private final SlotClassPolicy policy;
     private final Map<RemoteWorker, TaskRun> reservations = new LinkedHashMap<>();
     private final Set<StageRun> affectedStages = new HashSet<>();
+    private boolean passScheduled;
 
-    MemoryIsolation(WorkerPool workers, TaskRegistry registry, SlotClassPolicy policy) {
+    MemoryIsolation(LeaderContext context, WorkerPool workers, TaskRegistry registry, SlotClassPolicy policy) {
+        this.context = context;
         this.workers = workers;
         this.registry = registry;
         this.policy = policy;
@@ -50,20 +56,46 @@ final class MemoryIsolation {
         Predicate<RemoteWorker> reserved =
                 worker -> task.equals(reservations.get(worker)) && !task.hasAttemptOn(worker);
         if (task.isQueued() && reservations.keySet().stream().noneMatch(reserved) && canReserveWorker(task)) {
-            // A worker that has joined since the query was planned can have less memory than its tasks assume.
-            List<RemoteWorker> candidates =
-                    workers.getActive().stream().filter(acceptable).toList();
-            long maxMemoryBytes = candidates.stream()
-                    .mapToLong(worker -> worker.getInfo().taskMemoryBytes())
-                    .max()
-                    .orElse(0);
-            candidates.stream()
-                    .filter(worker ->
-                            worker.getInfo().taskMemoryBytes() == maxMemoryBytes && !reservations.containsKey(worker))
+            listCandidates(task, acceptable).stream()
+                    .filter(worker -> !reservations.containsKey(worker))
                     .min(Comparator.comparingLong(worker -> countConflictingAttempts(task, worker)))
                     .ifPresent(worker -> reservations.put(worker, task));
         }
         return reserved.and(worker -> countConflictingAttempts(task, worker) == 0);
+    }
+
+    /**
+     * Returns the active workers with the most task memory, since one that has joined after the query was planned can have less than its
+     * tasks assume. The list is empty while a larger worker runs the task, or is absent within {@code query.unavailable-timeout} of its failure.
+     */
+    private List<RemoteWorker> listCandidates(TaskRun task, Predicate<RemoteWorker> acceptable) {
+        long maxMemoryBytes = workers.getActive().stream()
+                .mapToLong(worker -> worker.getInfo().taskMemoryBytes())
+                .max()
+                .orElse(0);
+        long waitMillis = context.getEpochMillis()
+                - task.getState().getFailedAttempts().getLast().endEpochMillis();
+        if (waitMillis < context.getSettings().unavailableTimeoutMillis()
+                && context.getState().getKnownWorkers().values().stream()
+                        .anyMatch(worker -> worker.taskMemoryBytes() > maxMemoryBytes)) {
+            requestLaterPass();
+            return List.of();
+        }
+        List<RemoteWorker> largest = workers.getActive().stream()
+                .filter(worker -> worker.getInfo().taskMemoryBytes() == maxMemoryBytes && !task.hasAttemptOn(worker))
+                .toList();
+        List<RemoteWorker> preferred = largest.stream().filter(acceptable).toList();
+        return preferred.isEmpty() && !task.isDuplicated() ? largest : preferred;
+    }
+
+    private void requestLaterPass() {
+        if (!passScheduled) {
+            passScheduled = true;
+            context.schedule(RECHECK_INTERVAL_MILLIS, () -> {
+                passScheduled = false;
+                context.requestPass();
+            });
+        }
     }
 
     /** Short queries of other stages wait for reservations only during a task's last attempt, which they could otherwise evict. */

@@ -68,7 +68,7 @@ final class TaskDispatcher {
         this.retryPlacement = new RetryPlacement(context, workers, retryLimiter);
         this.lastWavePlacement = new LastWavePlacement(registry, workers);
         this.policy = new SlotClassPolicy(context, registry, workers);
-        this.memoryIsolation = new MemoryIsolation(workers, registry, policy);
+        this.memoryIsolation = new MemoryIsolation(context, workers, registry, policy);
     }
 
     /** Requires two writable spool nodes. */
