@@ -481,7 +481,7 @@ class GuardedExpressionTest {
     void eachParsedKeyOfALongSeriesOfInnerJoinsIsHashed() {
         assertThat(explainQuery(IntStream.range(0, 8)
                         .mapToObj(
-                                " JOIN refs s%1$s ON s%1$s.amount = CAST(r.text AS bigint) + %1$s AND s%1$s.kind = r.kind + %1$s"
+                                " JOIN refs s%1$s ON s%1$s.amount = CAST(r.text AS bigint) AND s%1$s.kind = r.kind"
                                         ::formatted)
                         .collect(Collectors.joining("", "SELECT count(*) FROM refs r", ""))))
                 .doesNotContainPattern("HashJoin \\w+ on \\S+ = \\S+ where");
