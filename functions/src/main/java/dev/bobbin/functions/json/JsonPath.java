@@ -27,7 +27,7 @@ final class JsonPath {
         private Step(String name) {
             this.name = name;
             nameBytes = name.getBytes(UTF_8);
-            index = Objects.requireNonNullElse(Ints.tryParse(name), -1);
+            index = Objects.requireNonNullElse(Ints.tryParse(name.matches("\\+\\d+") ? name.substring(1) : name), -1);
         }
 
         boolean hasName(byte[] data, int start, int end) {
