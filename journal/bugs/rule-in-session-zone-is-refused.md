@@ -6,7 +6,7 @@
 - **Fix:** The restricted table or the view is evaluated in the configured zone and in `en-US`. Each call that reads the session is wrapped in
   `$in_session`, which the optimizer does not look into. The refusal remains for `FOR TIMESTAMP AS OF`, which the analyzer evaluates, and during a
   refresh, which records the session's zone.
-- **Failed attempts:** None was run. One wrapper around the whole rule would not survive constant folding.
+- **Failed attempts:** A `CASE` with constant results first followed the session, so `coalesce(IF(..., '***'), phone)` was unmasked in another zone. One wrapper around the whole rule would not survive constant folding.
 - **Cost:** In another zone, a wrapped cast of a column prunes no files. Not timed.
 - **Test:** `RuleMeaningTest.conditionIsEvaluatedInTheConfiguredZone`, `conditionIsEvaluatedInTheDefaultLocale` and
   `usersOwnExpressionsKeepTheSessionsZone`.

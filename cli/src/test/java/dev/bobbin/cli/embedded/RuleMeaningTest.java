@@ -173,6 +173,8 @@ class RuleMeaningTest {
     @ValueSource(
             strings = {
                 "SELECT IF(date(signed) < current_date, region) x FROM staging.hourly",
+                "SELECT coalesce(IF(date(signed) < current_date, '***'), region) x FROM staging.hourly",
+                "SELECT IF(date(signed) < current_date, '') || region x FROM staging.hourly",
                 "SELECT CASE format_datetime(signed, 'EEE') WHEN 'Sat' THEN NULL ELSE region END x FROM contracts",
                 "SELECT region FROM (SELECT region, format_datetime(signed, 'EEE') d FROM contracts) WHERE d <> 'Sat'",
                 "SELECT (SELECT max(region) FROM contracts WHERE format_datetime(signed, 'EEE') <> 'Sat') x"

@@ -79,7 +79,11 @@ final class DeviationFinder {
     private void visitCall(Call call) {
         List<Expression> arguments = call.arguments();
         switch (call.name()) {
-            case Operators.CASE -> addCaseConditions(arguments);
+            case Operators.CASE -> {
+                for (int index = 0; index + 1 < arguments.size(); index += 2) {
+                    conditions.add(arguments.get(index));
+                }
+            }
 
             case Operators.EQUAL, Operators.NOT_EQUAL, Operators.NOT_DISTINCT -> {
                 if (arguments.getFirst() instanceof ColumnReference column && column.equals(arguments.getLast())) {
@@ -93,21 +97,6 @@ final class DeviationFinder {
         if (arguments.stream()
                 .anyMatch(argument -> argument instanceof Expression.Lambda lambda && hasCondition(lambda))) {
             conditions.add(call);
-        }
-    }
-
-    /** A choice among constants is a label, which hides nothing. */
-    private void addCaseConditions(List<Expression> arguments) {
-        List<ColumnReference> resultSymbols = new ArrayList<>();
-        ExpressionWalker results = new ExpressionWalker(context.getSubqueries(), _ -> {}, _ -> {}, resultSymbols::add);
-        List<Expression> caseConditions = new ArrayList<>();
-        for (int index = 0; index + 1 < arguments.size(); index += 2) {
-            caseConditions.add(arguments.get(index));
-            results.visitExpression(arguments.get(index + 1));
-        }
-        results.visitExpression(arguments.getLast());
-        if (!resultSymbols.isEmpty()) {
-            conditions.addAll(caseConditions);
         }
     }
 
