@@ -166,6 +166,12 @@ public sealed interface WorkerControlMessage {
     /** Cancels the stage's attempts, and drops its descriptor, shared inputs and results. It may be defined again. */
     record EndStage(long term, QueryId queryId, int stageId) implements Command {}
 
+    /** Makes the worker a witness of the log's committed entries, while no spool node can sync their number in time. */
+    record RecordLogSequence(long term, long sequence) implements Command {}
+
+    /** Answers {@link RecordLogSequence}. The latest one also answers each {@link AnnounceLeader} of that log, even of an earlier term. */
+    record LogSequenceRecorded(String nodeId, long logId, long term, long sequence) implements Report {}
+
     /** Ends every stage of the query. */
     record EndQuery(long term, QueryId queryId) implements Command {}
 }

@@ -18,6 +18,8 @@ import dev.bobbin.control.WorkerControlMessage.DefineStage;
 import dev.bobbin.control.WorkerControlMessage.EndQuery;
 import dev.bobbin.control.WorkerControlMessage.EndStage;
 import dev.bobbin.control.WorkerControlMessage.Heartbeat;
+import dev.bobbin.control.WorkerControlMessage.LogSequenceRecorded;
+import dev.bobbin.control.WorkerControlMessage.RecordLogSequence;
 import dev.bobbin.control.WorkerControlMessage.Register;
 import dev.bobbin.control.WorkerControlMessage.RelocateInputs;
 import dev.bobbin.control.WorkerControlMessage.Report;
@@ -75,6 +77,9 @@ final class Worker {
     private long logId;
 
     @GuardedBy("this")
+    private @Nullable LogSequenceRecorded recordedSequence;
+
+    @GuardedBy("this")
     private @Nullable Duration stopUptime;
 
     private final Stopwatch uptime = Stopwatch.createStarted();
@@ -110,6 +115,9 @@ final class Worker {
             logId = senderLogId;
             term = 0;
         }
+        if (command instanceof AnnounceLeader && recordedSequence != null && recordedSequence.logId() == senderLogId) {
+            sender.accept(recordedSequence);
+        }
         if (senderLogId < logId || command.term() < term) {
             return;
         }
@@ -135,6 +143,10 @@ final class Worker {
                 if (stopUptime != null) {
                     leader.accept(createHeartbeat());
                 }
+            }
+            case RecordLogSequence request -> {
+                recordedSequence = new LogSequenceRecorded(context.info().nodeId(), logId, term, request.sequence());
+                sender.accept(recordedSequence);
             }
             case DefineStage define -> defineStage(define);
             case RelocateInputs relocate ->

@@ -1,11 +1,13 @@
 package dev.bobbin.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Maps;
 import dev.bobbin.control.AttemptPriority;
 import dev.bobbin.control.SavedObjectColumns;
 import dev.bobbin.control.StageDescriptor;
+import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.control.WorkerControlMessage.AcknowledgeResults;
 import dev.bobbin.control.WorkerControlMessage.AnnounceLeader;
 import dev.bobbin.control.WorkerControlMessage.AssignSpoolNodes;
@@ -208,6 +210,19 @@ class WorkerTest {
                 .filteredOn(AttemptFailed.class::isInstance)
                 .extracting(report -> ((AttemptFailed) report).failure().name())
                 .containsExactly(expectedErrorName);
+    }
+
+    @Test
+    void reportsTheRecordedLogSequenceToEveryLeaderOfThatLog() {
+        send(new AnnounceLeader(5, LOG_ID));
+        send(new WorkerControlMessage.RecordLogSequence(5, 70));
+        List<WorkerControlMessage.Report> earlierTermReports = new ArrayList<>();
+        List<WorkerControlMessage.Report> newerLogReports = new ArrayList<>();
+        worker.handle(new AnnounceLeader(4, LOG_ID), LOG_ID, earlierTermReports::add);
+        worker.handle(new AnnounceLeader(1, LOG_ID + 1), LOG_ID + 1, newerLogReports::add);
+
+        assertThat(earlierTermReports).extracting("logId", "term", "sequence").containsExactly(tuple(LOG_ID, 5L, 70L));
+        assertThat(newerLogReports).singleElement().isInstanceOf(WorkerControlMessage.Register.class);
     }
 
     @Test

@@ -130,13 +130,39 @@ class LogLossTest {
     }
 
     @Test
-    @ExpectedFailure("log-loss-without-working-spool")
     void lossIsDetectedIfAllSpoolDisksAreStalled() {
         cluster.events.runFor(5000);
         cluster.spoolNodes.forEach(node -> node.diskHealth = DiskStatus.Health.WRITES_STALLED);
         cluster.events.runFor(5000);
 
         assertLossOfARegistrationIsDetected();
+    }
+
+    @Test
+    @ExpectedFailure("log-loss-without-working-spool")
+    void lossIsDetectedIfAllSpoolDisksAreStalledAndTheWorkersRestart() {
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.diskHealth = DiskStatus.Health.WRITES_STALLED);
+        cluster.events.runFor(5000);
+        int entryCount = cluster.log.entries.size();
+        awaitRegistration();
+        cluster.workers.forEach(worker -> worker.crash(true));
+        cluster.events.schedule(500, () -> cluster.workers.forEach(SimulatedWorker::start));
+
+        assertLossIsDetectedAfterCrash(entryCount);
+    }
+
+    @Test
+    void failoverAfterAStallOfAllSpoolDisksIsNoLoss() {
+        cluster.events.runFor(5000);
+        cluster.spoolNodes.forEach(node -> node.diskHealth = DiskStatus.Health.WRITES_STALLED);
+        cluster.events.runFor(5000);
+        awaitRegistration();
+        cluster.spoolNodes.forEach(node -> node.diskHealth = DiskStatus.Health.HEALTHY);
+        cluster.log.rollBack(cluster.log.entries.size());
+        cluster.events.runFor(5000);
+
+        assertThat(cluster.getLeaderStatus().unavailableReason()).isNull();
     }
 
     @Test
@@ -159,7 +185,6 @@ class LogLossTest {
     }
 
     @Test
-    @ExpectedFailure("log-loss-without-working-spool")
     void lossOfALaterRegistrationIsDetectedWhileSyncsAreSlow() {
         delaySyncs();
 

@@ -154,6 +154,7 @@ final class SimulatedWorker extends SimulatedProcess {
     private final Map<AttemptId, AttemptResult> results = new LinkedHashMap<>();
     private Consumer<WorkerControlMessage> leader;
     private long term;
+    private WorkerControlMessage.LogSequenceRecorded recordedSequence;
     private long startMillis;
     private Long stopMillis;
 
@@ -189,6 +190,7 @@ final class SimulatedWorker extends SimulatedProcess {
         results.clear();
         leader = _ -> {};
         term = 0;
+        recordedSequence = null;
         startMillis = events.getMillis();
         stopMillis = null;
         for (SimulatedCoordinator coordinator : cluster.coordinators) {
@@ -247,6 +249,11 @@ final class SimulatedWorker extends SimulatedProcess {
     }
 
     private void handleCommand(Command command, Link<WorkerControlMessage> link) {
+        if (command instanceof AnnounceLeader announcement
+                && recordedSequence != null
+                && recordedSequence.logId() == announcement.logId()) {
+            link.client.send(recordedSequence);
+        }
         if (command.term() < term) {
             return;
         }
@@ -277,6 +284,11 @@ final class SimulatedWorker extends SimulatedProcess {
                 if (stopMillis != null) {
                     sendHeartbeat();
                 }
+            }
+            case WorkerControlMessage.RecordLogSequence request -> {
+                recordedSequence = new WorkerControlMessage.LogSequenceRecorded(
+                        id, cluster.checker.state.getLogId(), term, request.sequence());
+                link.client.send(recordedSequence);
             }
             case DefineStage define ->
                 stages.put(

@@ -206,6 +206,7 @@ final class SimulatedFleet implements AutoCloseable {
                 case WorkerControlMessage.EndQuery end ->
                     dropAttempts(attemptId -> attemptId.taskId().queryId().equals(end.queryId()));
                 case WorkerControlMessage.DefineStage _,
+                        WorkerControlMessage.RecordLogSequence _,
                         WorkerControlMessage.RelocateInputs _,
                         WorkerControlMessage.AssignSpoolNodes _,
                         WorkerControlMessage.EndStage _ -> {}

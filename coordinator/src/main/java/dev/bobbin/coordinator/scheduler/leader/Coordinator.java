@@ -198,7 +198,12 @@ public final class Coordinator {
     }
 
     public void onWorkerReport(Peer<WorkerControlMessage> peer, WorkerControlMessage.Report report) {
-        if (leader != null) {
+        if (leader == null) {
+            return;
+        }
+        if (report instanceof WorkerControlMessage.LogSequenceRecorded recorded) {
+            leader.getSpool().onWorkerWitness(peer, recorded);
+        } else {
             leader.getWorkerMonitor().onReport(peer, report);
         }
     }
@@ -207,6 +212,7 @@ public final class Coordinator {
         workerPeers.remove(peer);
         if (leader != null) {
             leader.getWorkerMonitor().onDisconnect(peer);
+            leader.getSpool().getLogLossDetector().onDisconnect(peer);
         }
     }
 

@@ -105,7 +105,7 @@ final class Leader {
         historyQuota = new HistoryQuota(context);
         retainedTexts = new RetainedTexts(context, statementQuota);
         workers = new WorkerPool(context);
-        spool = new SpoolManager(context, queries);
+        spool = new SpoolManager(context, queries, workers);
         endedQueries = new EndedQueries(context, spool);
         checkpoints = new Checkpoints(context, statementQuota);
         capacity = new SpoolCapacity(queries, checkpoints, spool.getNodes());

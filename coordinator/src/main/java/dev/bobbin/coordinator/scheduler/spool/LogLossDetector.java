@@ -41,10 +41,10 @@ public final class LogLossDetector {
     private final long electionSequence;
 
     /** The connections of the nodes that have another log ID, or a higher term or log sequence. */
-    private final Set<Peer<SpoolControlMessage>> disagreeingPeers = new HashSet<>();
+    private final Set<Peer<?>> disagreeingPeers = new HashSet<>();
 
     /** The reports of those nodes, once a later commit has proved that this leader is not deposed. */
-    private final Map<Peer<SpoolControlMessage>, String> proofs = new LinkedHashMap<>();
+    private final Map<Peer<?>, String> proofs = new LinkedHashMap<>();
 
     private long publishedSequence;
 
@@ -89,16 +89,20 @@ public final class LogLossDetector {
             peer.send(new ReplaceLog(context.getTerm(), context.getState().getLogId()));
             return false;
         }
+        checkPosition(peer, "spool node " + heartbeat.endpoint().nodeId(), position);
+        return !disagreeingPeers.contains(peer);
+    }
+
+    void checkPosition(Peer<?> peer, String nodeName, LogPosition position) {
         Optional<String> disagreement = findDisagreement(position);
         if (disagreement.isPresent() && disagreeingPeers.add(peer)) {
-            String proof = "spool node %s %s".formatted(heartbeat.endpoint().nodeId(), disagreement.get());
+            String proof = nodeName + " " + disagreement.get();
             context.getLog().append(new Barrier(), () -> {
                 if (!isObsolete(position)) {
                     recordProof(peer, proof);
                 }
             });
         }
-        return !disagreeingPeers.contains(peer);
     }
 
     /**
@@ -126,7 +130,7 @@ public final class LogLossDetector {
                         .formatted(position.term(), position.sequence(), context.getTerm(), electionSequence - 1));
     }
 
-    void onDisconnect(Peer<SpoolControlMessage> peer) {
+    public void onDisconnect(Peer<?> peer) {
         disagreeingPeers.remove(peer);
         proofs.remove(peer);
     }
@@ -140,7 +144,7 @@ public final class LogLossDetector {
         return findLoss().map(message -> new BobbinException(CoordinatorErrorCode.COORDINATOR_LOG_LOST, message));
     }
 
-    private void recordProof(Peer<SpoolControlMessage> peer, String proof) {
+    private void recordProof(Peer<?> peer, String proof) {
         if (disagreeingPeers.contains(peer)) {
             proofs.put(peer, proof);
         }

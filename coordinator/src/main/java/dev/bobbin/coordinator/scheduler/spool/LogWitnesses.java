@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /**
  * Delays an effect that cannot be undone until a spool node has synced the log sequence.
  * {@link LogLossDetector} then detects the loss of the entries behind that effect, even if all nodes stop at once.
+ * If no spool node can do that, it waits for {@link WorkerWitnesses}.
  */
 public final class LogWitnesses {
     private static final int WITNESS_COUNT = 3;
@@ -33,6 +34,7 @@ public final class LogWitnesses {
     private final Queue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparingLong(Waiter::sequence).thenComparingLong(Waiter::index));
     private final LogLossDetector detector;
+    private final WorkerWitnesses workerWitnesses;
     /** The time of each node's first repeated request since its last answer. */
     private final Map<RemoteSpoolNode, Long> unansweredSinceMillis = new HashMap<>();
 
@@ -45,10 +47,11 @@ public final class LogWitnesses {
     private long requestedSequence;
     private long releasedSequence;
 
-    LogWitnesses(LeaderContext context, SpoolNodes nodes, LogLossDetector detector) {
+    LogWitnesses(LeaderContext context, SpoolNodes nodes, LogLossDetector detector, WorkerWitnesses workerWitnesses) {
         this.context = context;
         this.nodes = nodes;
         this.detector = detector;
+        this.workerWitnesses = workerWitnesses;
     }
 
     /** Runs {@code action} once the present sequence is saved, or no spool node can save it. */
@@ -75,14 +78,14 @@ public final class LogWitnesses {
     }
 
     /**
-     * Does not wait while saves are slow, since a gateway registers its queued statements serially, and anew after a timeout. The
+     * Waits only for a worker while saves are slow, since a gateway registers its queued statements serially, and anew after a timeout. The
      * query's commit, failure and pages have witnesses of their own.
      */
     public void runWhenRegistrationSaved(QueryId queryId, Runnable action) {
         if (Math.max(lastWaitMillis, getCurrentWaitMillis()) > SLOW_SAVE_MILLIS) {
             // This waiter measures whether saves are still slow.
             runWhenSaved(queryId, () -> {});
-            action.run();
+            workerWitnesses.runWhenRecorded(() -> context.runForQuery(queryId, action));
         } else {
             runWhenSaved(queryId, action);
         }
@@ -101,7 +104,8 @@ public final class LogWitnesses {
         if (waiters.isEmpty()) {
             delayRetry();
         } else if (nodes.getAll().stream().noneMatch(this::canSave)) {
-            releaseWaiters(context.getState().getSequence());
+            long sequence = context.getState().getSequence();
+            workerWitnesses.runWhenRecorded(() -> releaseWaiters(sequence));
         } else if (context.getMillis() >= nextRetryMillis || waiters.element().sequence() > requestedSequence) {
             delayRetry();
             streamWorkingNodes().forEach(node -> {

@@ -1,10 +1,12 @@
 package dev.bobbin.coordinator.scheduler.spool;
 
 import com.google.common.collect.Lists;
+import dev.bobbin.control.WorkerControlMessage.LogSequenceRecorded;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.scheduler.Peer;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
+import dev.bobbin.coordinator.scheduler.worker.WorkerPool;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogRecord.ReplicaAdded;
 import dev.bobbin.coordinator.state.LogRecord.ReplicasRemoved;
@@ -15,6 +17,7 @@ import dev.bobbin.coordinator.state.Task;
 import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.id.TaskId;
+import dev.bobbin.spool.LogPosition;
 import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SpoolControlMessage;
 import dev.bobbin.spool.SpoolControlMessage.CopyFinished;
@@ -53,10 +56,11 @@ public final class SpoolManager {
     private final ReplicaRepairer repairer;
     private final ReplicaPlacement placement;
     private final LogLossDetector logLossDetector;
+    private final WorkerWitnesses workerWitnesses;
     private final LogWitnesses logWitnesses;
     private final LostNodeRemover lostNodeRemover;
 
-    public SpoolManager(LeaderContext context, LiveQueries queries) {
+    public SpoolManager(LeaderContext context, LiveQueries queries, WorkerPool workers) {
         this.context = context;
         this.state = context.getState();
         this.nodes = new SpoolNodes(context);
@@ -69,12 +73,21 @@ public final class SpoolManager {
                 readFailures,
                 new RepairDelayPolicy(context.getSettings().repairDelayMillis(), queries, nodes));
         this.logLossDetector = new LogLossDetector(context, queries, nodes);
-        this.logWitnesses = new LogWitnesses(context, nodes, logLossDetector);
+        this.workerWitnesses = new WorkerWitnesses(context, workers);
+        this.logWitnesses = new LogWitnesses(context, nodes, logLossDetector, workerWitnesses);
         this.lostNodeRemover = new LostNodeRemover(context, nodes);
     }
 
     public SpoolNodes getNodes() {
         return nodes;
+    }
+
+    public void onWorkerWitness(Peer<?> peer, LogSequenceRecorded recorded) {
+        logLossDetector.checkPosition(
+                peer,
+                "worker " + recorded.nodeId(),
+                new LogPosition(recorded.logId(), recorded.term(), recorded.sequence()));
+        workerWitnesses.onRecorded(recorded);
     }
 
     public LogWitnesses getLogWitnesses() {

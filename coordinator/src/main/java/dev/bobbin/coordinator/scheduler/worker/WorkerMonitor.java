@@ -169,7 +169,7 @@ public final class WorkerMonitor {
             case WorkerControlMessage.WriteRefused(AttemptId attemptId, long writtenBytes) ->
                 listener.onWriteRefused(worker, attemptId, writtenBytes);
             case AttemptResult result -> listener.onResult(worker, result);
-            case Register _ -> {}
+            case Register _, WorkerControlMessage.LogSequenceRecorded _ -> {}
         }
     }
 
