@@ -9,4 +9,5 @@
 - **Failed attempts:** None.
 - **Cost:** None.
 - **Test:** `KnownSubmissionIssuesTest`, an expected failure.
-  So is `CheckGatewayPromisesIT.noKillFailsAStockClient`, whenever a kill interrupts a submission.
+  So is `TruncatedResponseIT.pythonClientSurvivesThreeKillsDuringOneRequestWithoutHaproxy`. They replace an intermittent expected failure of
+  `CheckGatewayPromisesIT`, which could neither fail nor show a fix.

@@ -37,12 +37,10 @@ class CheckGatewayPromisesIT {
         violations = CheckPromisesIT.findViolations(arguments);
     }
 
-    @Test
-    @ExpectedFailure(value = "gateway-kill-fails-jdbc-post", isIntermittent = true)
-    void noKillFailsAStockClient() {
-        assertThat(violations).noneMatch(violation -> violation.startsWith(GATEWAY_KILL_PREFIX));
-    }
-
+    /**
+     * Whether a kill hits a stock client is chance. {@code KnownSubmissionIssuesTest} and {@code TruncatedResponseIT} show each of the three
+     * ways in which it can, and the checker gives no other failure that prefix.
+     */
     @Test
     void theOtherPromisesHold() {
         assertThat(violations).allMatch(violation -> violation.startsWith(GATEWAY_KILL_PREFIX));

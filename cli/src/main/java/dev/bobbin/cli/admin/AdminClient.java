@@ -2,6 +2,7 @@ package dev.bobbin.cli.admin;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.cli.support.CommandException;
+import dev.bobbin.cli.support.NameHeaders;
 import dev.bobbin.cli.support.RequestFailures;
 import dev.bobbin.cli.support.ServerOptions;
 import dev.bobbin.gateway.api.ApiRoutes;
@@ -63,8 +64,7 @@ final class AdminClient {
 
     /** Every request is idempotent, so one that meets a failover is repeated. */
     private String sendRequest(Request.Builder builder) {
-        Request request =
-                builder.header(ProtocolHeaders.USER, options.getUser()).build();
+        Request request = NameHeaders.setName(builder.build(), ProtocolHeaders.USER, options.getUser());
         Deadline deadline = Deadline.after(FAILOVER_TIMEOUT);
         while (true) {
             try (Response response = client.newCall(request).execute()) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.common.base.Ticker;
 import dev.bobbin.cli.support.CommandException;
+import dev.bobbin.cli.support.NameHeaders;
 import dev.bobbin.cli.support.RequestFailures;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import io.airlift.units.Duration;
@@ -25,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import okhttp3.OkHttpClient;
 import okhttp3.Request;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +40,23 @@ public final class SqlSession {
     /** These are not in {@code session}, because the Trino client refuses a value beyond ASCII. */
     private Map<String, String> properties;
 
+    /** The user, catalog and schema by their headers, for the same reason. */
+    private final Map<String, String> namesByHeader = new ConcurrentHashMap<>();
+
     private ClientSession session;
     private volatile @Nullable StatementClient runningStatement;
     private volatile boolean canceled;
 
     public SqlSession(OkHttpClient httpClient, ClientSession session, Map<String, String> properties) {
         this.httpClient = httpClient;
-        this.session = session;
+        session.getUser().ifPresent(user -> namesByHeader.put(ProtocolHeaders.USER, user));
+        session.getCatalog().ifPresent(catalog -> namesByHeader.put(ProtocolHeaders.CATALOG, catalog));
+        session.getSchema().ifPresent(schema -> namesByHeader.put(ProtocolHeaders.SCHEMA, schema));
+        this.session = ClientSession.builder(session)
+                .user(Optional.empty())
+                .catalog(null)
+                .schema(null)
+                .build();
         this.properties = properties;
     }
 
@@ -115,20 +127,28 @@ public final class SqlSession {
     }
 
     public Optional<String> findSchema() {
-        return session.getSchema();
+        return Optional.ofNullable(namesByHeader.get(ProtocolHeaders.SCHEMA));
     }
 
     private StatementClient startStatement(String sql, QueryListener listener) {
         OkHttpClient.Builder builder = httpClient
                 .newBuilder()
                 .addInterceptor(new WaitReasonInterceptor(listener::onWait, Ticker.systemTicker()));
-        builder.interceptors().addFirst(chain -> chain.proceed(addProperties(chain.request())));
+        builder.interceptors().addFirst(chain -> chain.proceed(addNames(addProperties(chain.request()))));
         OkHttpClient client = builder.build();
         try {
             return StatementClientFactory.newStatementClient(client, session, sql, Optional.of(CAPABILITIES));
         } catch (RuntimeException e) {
             throw convertException(e);
         }
+    }
+
+    private Request addNames(Request request) {
+        Request named = request;
+        for (Map.Entry<String, String> name : namesByHeader.entrySet()) {
+            named = NameHeaders.setName(named, name.getKey(), name.getValue());
+        }
+        return named;
     }
 
     private Request addProperties(Request request) {
@@ -155,8 +175,8 @@ public final class SqlSession {
 
     private void updateSession(StatementClient statement) {
         ClientSession.Builder builder = ClientSession.builder(session);
-        statement.getSetCatalog().ifPresent(builder::catalog);
-        statement.getSetSchema().ifPresent(builder::schema);
+        statement.getSetCatalog().ifPresent(catalog -> namesByHeader.put(ProtocolHeaders.CATALOG, catalog));
+        statement.getSetSchema().ifPresent(schema -> namesByHeader.put(ProtocolHeaders.SCHEMA, schema));
         statement.getSetPath().ifPresent(builder::path);
         if (statement.isClearTransactionId()) {
             builder.transactionId(null);

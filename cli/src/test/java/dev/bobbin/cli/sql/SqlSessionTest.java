@@ -113,6 +113,31 @@ class SqlSessionTest {
     }
 
     @Test
+    void sendsNamesBeyondAscii() {
+        new ResultPrinter(
+                        ResultPrinter.Format.CSV,
+                        new PrintWriter(new StringWriter()),
+                        new ProgressLine(System.err, false))
+                .execute(
+                        new SqlSession(
+                                new OkHttpClient.Builder()
+                                        .addInterceptor(this::answerRequest)
+                                        .build(),
+                                SqlSession.createSessionBuilder(URI.create(SERVER), "José 100%")
+                                        .catalog("a+b")
+                                        .schema("zürich")
+                                        .build(),
+                                Map.of()),
+                        "SELECT x FROM t");
+
+        assertThat(requests)
+                .extracting(request -> request.header("X-Trino-User"))
+                .containsOnly("José 100%");
+        assertThat(requests.getFirst().header("X-Trino-Catalog")).isEqualTo("a+b");
+        assertThat(requests.getFirst().header("X-Trino-Schema")).isEqualTo("zürich");
+    }
+
+    @Test
     void printsAMapWithArraysAsKeys() {
         resultWriter = response -> {
             response.setColumns(Json.MAPPER.readTree(MAP_COLUMNS));

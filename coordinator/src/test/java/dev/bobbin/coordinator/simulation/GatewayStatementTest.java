@@ -12,6 +12,8 @@ import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log alone decides the outcome of a statement that a gateway has submitted. */
 class GatewayStatementTest {
@@ -93,10 +95,11 @@ class GatewayStatementTest {
     }
 
     /** The tasks finish while there is no leader, and the gateway finds the new one within two probes. */
-    @Test
-    void aCancelThatAGatewayHasHeldThroughAFailoverPrecedesTheCommit() {
+    @ParameterizedTest
+    @ValueSource(strings = {"false", "true"})
+    void aCancelThatAGatewayHasHeldThroughAFailoverPrecedesTheCommit(String detached) {
         QuerySpec spec = QuerySpec.of(StageSpec.of(0, 2, List.of(), 2000).withBehavior(Behavior.WRITES_FILES));
-        SimulatedClient client = cluster.submit(spec, SESSION, 0L);
+        SimulatedClient client = cluster.submit(spec, SESSION.withProperties(Map.of("detached", detached)), 0L);
         cluster.events.runFor(500);
         cluster.coordinators.forEach(coordinator -> coordinator.crash(true));
         cluster.events.runFor(10_000);
@@ -114,6 +117,9 @@ class GatewayStatementTest {
     @Test
     void anAttachedWriteWaitsForTheCancelOfAGatewayThatIsCutOff() {
         assertThat(isCommittedDespiteHeldCancel(SESSION)).isFalse();
+        assertThat(cluster.getLeaderRequests().listQueries())
+                .extracting(status -> status.failure().name())
+                .containsExactly("USER_CANCELED");
     }
 
     @Test

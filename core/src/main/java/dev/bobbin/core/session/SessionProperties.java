@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** The properties that a client can set for its session. */
 public final class SessionProperties {
@@ -86,6 +87,8 @@ public final class SessionProperties {
             null,
             "Time zone that SET TIME ZONE chose; it overrides the client's.",
             SessionProperties::parseTimeZone);
+
+    private static final Pattern GATEWAY_KEY = Pattern.compile("\\d{8}_\\d{6}_\\p{XDigit}{16}_gateway");
 
     public static final List<ConfigKey<?>> KEYS = List.of(
             DETACHED,
@@ -182,5 +185,10 @@ public final class SessionProperties {
             throw new IllegalArgumentException("expected AUTOMATIC, PARTITIONED or BROADCAST");
         }
         return type;
+    }
+
+    /** Returns whether {@code idempotencyKey} is the ID that a gateway makes the default key of a detached statement which has waited there. */
+    public static boolean isGatewayKey(String idempotencyKey) {
+        return GATEWAY_KEY.matcher(idempotencyKey).matches();
     }
 }

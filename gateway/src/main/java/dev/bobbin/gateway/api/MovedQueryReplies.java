@@ -38,6 +38,11 @@ public final class MovedQueryReplies {
         return mover.findKnownTransfer(poll.queryId()).map(transfer -> createReply(poll, transfer));
     }
 
+    /** Like {@link #findReply}, but reads the store, which can have a move that this gateway has not loaded yet. */
+    Optional<HttpReply> fetchReply(Poll poll) throws InterruptedException {
+        return mover.verifyOwner(poll.queryId()).map(transfer -> createReply(poll, transfer));
+    }
+
     /**
      * Returns what replaces {@code clusterReply} if its cluster no longer owns the query, or if the reply would tie the client to it without a row.
      *
@@ -102,7 +107,9 @@ public final class MovedQueryReplies {
         }
         return transfer.isSubmitterPath(CredentialReceipts.removeReceipt(poll.path()))
                 ? new StatementResponse(poll.baseUri(), transfer.targetId(), "QUEUED")
-                        .continueAt(poll.baseUri() + transfer.targetPath())
+                        .continueAt(poll.baseUri()
+                                + CredentialReceipts.addReceipt(
+                                        transfer.targetPath(), poll.client().receipt()))
                 : ProcedureCalls.createAttachReply(poll.baseUri(), transfer.targetId(), poll.queryString());
     }
 }

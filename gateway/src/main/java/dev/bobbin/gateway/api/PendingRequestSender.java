@@ -45,6 +45,9 @@ public final class PendingRequestSender implements AutoCloseable {
     /** From this number of requests on, only those of live queries are added. Only a leader can validate the others. */
     private static final int MAX_UNVALIDATED_COUNT = 10_000;
 
+    /** A store that has not answered in this time counts as unavailable. */
+    private static final Duration FIRST_READ_TIMEOUT = Duration.ofSeconds(30);
+
     private static final int MAX_CONCURRENT_DELIVERY_COUNT = 64;
 
     /** Heartbeats have permits of their own, so that they delay no cancel. */
@@ -55,6 +58,8 @@ public final class PendingRequestSender implements AutoCloseable {
     private final ClusterRegistry clusters;
     private final ReadMover mover;
     private final LateCancellations lateCancellations;
+    private final Deadline storeDeadline = Deadline.after(FIRST_READ_TIMEOUT);
+    private volatile boolean triedStore;
     private final PeriodicTask storeTask;
     private final PeriodicTask deliveryTask;
     private final SetMultimap<QueryId, PendingRequest> undelivered =
@@ -83,7 +88,14 @@ public final class PendingRequestSender implements AutoCloseable {
         this.clusters = clusters;
         this.mover = mover;
         this.lateCancellations = lateCancellations;
-        storeTask = new PeriodicTask("store-pending-requests", INTERVAL, this::synchronizeStore).start();
+        storeTask = new PeriodicTask("store-pending-requests", INTERVAL, () -> {
+                    try {
+                        synchronizeStore();
+                    } finally {
+                        triedStore = true;
+                    }
+                })
+                .start();
         deliveryTask = new PeriodicTask("deliver-pending-requests", INTERVAL, this::deliverAll).start();
     }
 
@@ -119,6 +131,11 @@ public final class PendingRequestSender implements AutoCloseable {
             clusters.find(targetId.getClusterId()).ifPresent(cluster -> addHeartbeat(cluster, targetId, principal));
         }
         return true;
+    }
+
+    /** Returns whether this gateway has read the stored cancels since its start, or has found the store unavailable. */
+    boolean hasTriedStore() {
+        return triedStore || storeDeadline.hasPassed();
     }
 
     /** Returns whether every known cancel of {@code queryId} is now delivered. A poll that overtook one could start or commit the statement. */

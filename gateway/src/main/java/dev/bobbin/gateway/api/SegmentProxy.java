@@ -1,8 +1,11 @@
 package dev.bobbin.gateway.api;
 
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Throwables;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
+import dev.bobbin.core.id.AttemptId;
 import dev.bobbin.core.result.ResultEncoder;
 import dev.bobbin.core.result.StoredPage;
 import dev.bobbin.gateway.cluster.Cluster;
@@ -20,6 +23,7 @@ import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SegmentOptions;
 import dev.bobbin.http.protocol.StatementResponse;
 import dev.bobbin.rpc.RpcTransport;
+import dev.bobbin.spool.SavedObject;
 import dev.bobbin.spool.SavedPartition;
 import dev.bobbin.spool.client.SpoolClient;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +31,7 @@ import java.io.Closeable;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +65,9 @@ public final class SegmentProxy implements Closeable {
     /** The heap that a direct read reserves. The leader relays a page that needs more, and so states its size first. */
     private static final int READ_BYTES = 3 * ResultEncoder.TARGET_PAGE_BYTES;
 
+    private static final int MAX_CACHED_SIZE_COUNT = 1 << 17;
+    private static final int ENTRY_OVERHEAD_SIZE_COUNT = 64;
+
     private record Location(String user, SavedPartition partition) {}
 
     private static final class PageTooLargeException extends RuntimeException {}
@@ -71,6 +79,10 @@ public final class SegmentProxy implements Closeable {
     private final ResponseBudget budget;
     private final MeterRegistry registry;
     private final Map<String, SpoolConnection> connectionsByCluster = new ConcurrentHashMap<>();
+    private final AsyncCache<AttemptId, long[]> pageSizesByObject = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_SIZE_COUNT)
+            .<AttemptId, long[]>weigher((_, sizesBytes) -> sizesBytes.length + ENTRY_OVERHEAD_SIZE_COUNT)
+            .buildAsync();
     private final Map<String, Deadline> relayDeadlinesByCluster = new ConcurrentHashMap<>();
 
     public SegmentProxy(Configuration configuration, SettingsLoader settings, MeterRegistry registry) {
@@ -150,11 +162,15 @@ public final class SegmentProxy implements Closeable {
             return Optional.empty();
         }
         try {
-            return Optional.of(StoredPage.decode(connectionsByCluster
+            SpoolClient client = connectionsByCluster
                     .computeIfAbsent(clusterId, this::createConnection)
-                    .client()
-                    .readPartition(location.object(), location.partition(), SegmentProxy::checkPageSize)
-                    .get(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
+                    .client();
+            if (isOversized(client, location)) {
+                return Optional.empty();
+            }
+            return Optional.of(StoredPage.decode(
+                    client.readPartition(location.object(), location.partition(), SegmentProxy::checkPageSize)
+                            .get(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
         } catch (ExecutionException | TimeoutException e) {
             if (Throwables.getRootCause(e) instanceof PageTooLargeException) {
                 return Optional.empty();
@@ -167,6 +183,18 @@ public final class SegmentProxy implements Closeable {
             relayDeadlinesByCluster.put(clusterId, Deadline.after(RELAY_TIME));
             return Optional.empty();
         }
+    }
+
+    /** A block arrives whole, outside the heap and its budget, so its stored size must be known before it is read. */
+    private boolean isOversized(SpoolClient client, SavedPartition location)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        SavedObject object = location.object();
+        return object.sizeBytes() > READ_BYTES
+                && pageSizesByObject.get(
+                                        object.attemptId(),
+                                        (_, _) -> client.sumPartitionSizes(List.of(object), object.partitionCount()))
+                                .get(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)[location.partition()]
+                        > READ_BYTES;
     }
 
     private static void checkPageSize(ByteBuffer block) {

@@ -282,6 +282,10 @@ public final class StatementProxy {
     private HttpReply getPage(HttpCall call, long token, PollingClient client) throws InterruptedException {
         Poll poll = new Poll(call.getQueryId(), token, client, getBaseUri(call), call.getPath(), copyQueryString(call));
         Optional<HttpReply> movedReply = movedQueries.findReply(poll);
+        if (movedReply.isEmpty()
+                && settings.findCluster(poll.queryId().getClusterId()).isEmpty()) {
+            movedReply = movedQueries.fetchReply(poll);
+        }
         if (movedReply.isPresent()) {
             // The new query's polls do not wait for a cancel of the old ID.
             var _ = pendingRequests.deliverBeforePoll(poll.queryId());
@@ -335,7 +339,10 @@ public final class StatementProxy {
         }
         pendingRequests.addHeartbeat(cluster, poll.queryId(), poll.client().principal());
         String state = cluster.getLiveQueries().hasStarted(poll.queryId()) ? "RUNNING" : "QUEUED";
-        String reason = "Cluster " + cluster.getId() + " has no leader";
+        String reason = pendingRequests.hasTriedStore()
+                        || cluster.getLeader().findReport().isEmpty()
+                ? "Cluster " + cluster.getId() + " has no leader"
+                : QueryQueue.STORE_OUTAGE_REASON;
         Duration outage = cluster.getLeader().getOutageDuration();
         if (outages.isReachedElsewhere(cluster)) {
             long heldSinceMillis = call.getLongQueryParameter(HELD_SINCE_PARAMETER, System.currentTimeMillis());
@@ -358,12 +365,16 @@ public final class StatementProxy {
             return cluster.getLiveQueries()
                     .find(queryId)
                     .or(() -> history.find(queryId))
-                    .map(query -> StatementText.splitText(query.sql()))
-                    .filter(parts -> ReadClassifier.isRead(parts.sql(), parts.preparedStatements()))
+                    .filter(StatementProxy::isRead)
                     .isPresent();
         } catch (StoreUnavailableException | CorruptRecordException _) {
             return false;
         }
+    }
+
+    private static boolean isRead(QuerySummary query) {
+        StatementText.Parts parts = StatementText.splitText(query.sql());
+        return ReadClassifier.isRead(parts.sql(), parts.preparedStatements());
     }
 
     private HttpReply createWaitReply(HttpCall call, String state, String reason, String nextUri) {
@@ -378,14 +389,24 @@ public final class StatementProxy {
                 .orElseThrow(() -> new HttpStatusException(HttpStatus.NOT_FOUND_404, "Invalid token: " + token));
     }
 
+    /** A poll can begin a commit, so it must not overtake a cancel, not even one that an earlier gateway has stored. */
     private Optional<HttpReply> sendPoll(HttpCall call, Cluster cluster, OutgoingRequest request, Deadline deadline)
             throws InterruptedException {
         return cluster.getLeader()
                 .send(
                         request,
                         deadline,
-                        () -> pendingRequests.deliverBeforePoll(call.getQueryId())
+                        () -> !mustAwaitStoredCancels(cluster, call.getQueryId())
+                                && pendingRequests.deliverBeforePoll(call.getQueryId())
                                 && dispatcher.admitStart(cluster, call.getQueryId(), request.headers()));
+    }
+
+    private boolean mustAwaitStoredCancels(Cluster cluster, QueryId queryId) {
+        return !pendingRequests.hasTriedStore()
+                && cluster.getLiveQueries()
+                        .find(queryId)
+                        .filter(query -> query.createdEpochMillis() >= cluster.getCreatedEpochMillis() || isRead(query))
+                        .isEmpty();
     }
 
     /** A leader of release 0.2.0 starts a statement on any poll and reports no effect, so the query's summary decides both. */

@@ -24,7 +24,7 @@ public final class HistoryStore {
     private static final String INSERT =
             "INSERT INTO query_history VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (query_id) DO NOTHING";
     private static final String INSERT_PENDING_USAGE =
-            "INSERT INTO pending_usage VALUES (?, ?, TRUE) ON CONFLICT (query_id) DO NOTHING";
+            "INSERT INTO pending_usage SELECT ?, ?, TRUE WHERE NOT EXISTS (SELECT 1 FROM query_usage WHERE query_id = ?) ON CONFLICT (query_id) DO NOTHING";
     private static final String UNKNOWN_OUTCOME_PATTERN =
             createErrorPattern(GatewayErrorCode.QUERY_OUTCOME_UNKNOWN.name());
     private static final String CANCELED_PATTERN = createErrorPattern(StandardErrorCode.USER_CANCELED.name());
@@ -56,7 +56,9 @@ public final class HistoryStore {
     }
 
     private static @Nullable Object[] createPendingUsageRow(QuerySummary query) {
-        return new @Nullable Object[] {query.queryId().value(), System.currentTimeMillis()};
+        return new @Nullable Object[] {
+            query.queryId().value(), System.currentTimeMillis(), query.queryId().value()
+        };
     }
 
     /** Requests that the usage of the ended ones among the saved {@code queries} is recorded. A repeated request has no effect. */

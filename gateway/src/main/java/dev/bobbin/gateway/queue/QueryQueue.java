@@ -92,6 +92,9 @@ public final class QueryQueue implements AutoCloseable {
     private volatile Deadline entriesExpiry = Deadline.after(OwnerLookup.CLUSTER_MEMORY_DURATION);
     private Deadline nextCleanup = Deadline.after(CLEANUP_INTERVAL);
 
+    /** Started before the listing of the latest pass that has loaded every waiting query. */
+    private volatile @Nullable Stopwatch previousListing;
+
     /** Null unless the store has failed the latest dispatch pass. */
     private volatile @Nullable Stopwatch storeOutage;
 
@@ -209,7 +212,21 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     private QueuedQueryHandle createHandle(QueuedQuery query) {
-        return query.createHandle(dispatcher.selectRoute(resolveKillTarget(query.statement())));
+        return query.createHandle(
+                dispatcher.selectRoute(resolveKillTarget(query.statement())), estimateWaitTime(query));
+    }
+
+    /** A query that the previous pass did not list is new, so a longer wait only shows that its gateway has another clock. */
+    private Duration estimateWaitTime(QueuedQuery query) {
+        Entry entry = entries.get(query.queryId());
+        if (entry != null) {
+            return entry.query().getWaitTime();
+        }
+        Duration waitTime = query.statement().getWaitTime();
+        Stopwatch listing = previousListing;
+        return listing != null && waitTime.compareTo(listing.elapsed().plus(MAX_NEW_QUERY_AGE)) > 0
+                ? Duration.ZERO
+                : waitTime;
     }
 
     /** A call of {@code kill_query} waits here while its target's cluster has no leader, and the target can move meanwhile. */
@@ -398,6 +415,7 @@ public final class QueryQueue implements AutoCloseable {
 
     private void dispatchAll() throws InterruptedException {
         Map<QueryId, Entry> resolvedElsewhere = new HashMap<>(entries);
+        Stopwatch listing = Stopwatch.createStarted();
         List<QueryId> waiting = store.listWaiting();
         waiting.forEach(resolvedElsewhere::remove);
         resolvedElsewhere.values().forEach(entry -> adoptOutcome(entry.query()));
@@ -424,6 +442,7 @@ public final class QueryQueue implements AutoCloseable {
                 rowFailure = e;
             }
         }
+        previousListing = listing;
         if (nextCleanup.hasPassed()) {
             store.deleteResolvedBefore(clusters.getExpiryEpochMillis(OUTCOME_RETENTION));
             nextCleanup = Deadline.after(CLEANUP_INTERVAL);
@@ -439,7 +458,7 @@ public final class QueryQueue implements AutoCloseable {
             Optional<String> ownerId = ownerLookup.findOwnerId(query);
             if (ownerId.isPresent()) {
                 // The cluster answers with the started query or a canceled one.
-                if (dispatcher.dispatchToOwner(ownerId.get(), () -> claimStatement(query.queryId()))
+                if (dispatcher.dispatchToOwner(ownerId.get(), () -> claimStatement(query))
                         instanceof DispatchResult.Answered answered) {
                     resolveQuery(query, createOutcome(answered.reply(), false), true);
                 }
@@ -468,7 +487,7 @@ public final class QueryQueue implements AutoCloseable {
                     ? waitReasons.get(groupKey)
                     : waitReasons.getOrDefault(userKey, waitReasons.get(groupKey));
             switch (earlierReason == null
-                    ? dispatcher.dispatch(route, () -> claimStatement(query.queryId()))
+                    ? dispatcher.dispatch(route, () -> claimStatement(query))
                     : new DispatchResult.Deferred(earlierReason, false)) {
                 case DispatchResult.Deferred deferred -> {
                     entry.waitReason().set(deferred.reason());
@@ -498,14 +517,18 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     /** Returns empty if the query has an outcome, or another gateway's claim. */
-    private Optional<ClientStatement> claimStatement(QueryId queryId) {
+    private Optional<ClientStatement> claimStatement(QueuedQueryHandle handle) {
+        QueryId queryId = handle.queryId();
         if (!store.claim(queryId, Dispatcher.REGISTRATION_TIMEOUT)) {
             return Optional.empty();
         }
         // The first pass after an outage can be long.
         storeOutage = null;
         return store.find(queryId)
-                .map(query -> new QueuedQuery(queryId, query.slug(), resolveKillTarget(query.statement()))
+                .map(query -> new QueuedQuery(
+                                queryId,
+                                query.slug(),
+                                resolveKillTarget(query.statement()).withWaitTime(handle.getWaitTime()))
                         .createClusterStatement());
     }
 

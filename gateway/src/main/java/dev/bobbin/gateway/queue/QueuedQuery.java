@@ -4,17 +4,18 @@ import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.routing.ClientStatement;
+import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.routing.StatementRoute;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.StatementResponse;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
 
 /**
  * A query that waits in the gateways. A cluster gives it a new ID when it is dispatched.
@@ -47,7 +48,7 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
         return HexFormat.of().formatHex(bytes);
     }
 
-    QueuedQueryHandle createHandle(StatementRoute route) {
+    QueuedQueryHandle createHandle(StatementRoute route, Duration waitTime) {
         return new QueuedQueryHandle(
                 queryId,
                 slug,
@@ -55,18 +56,18 @@ public record QueuedQuery(QueryId queryId, String slug, ClientStatement statemen
                 route,
                 QuerySummary.ofQueued(queryId, statement.session(), statement.sql(), null),
                 SessionProperties.getMaxRunTime(statement.session()),
-                System.nanoTime()
-                        - TimeUnit.MILLISECONDS.toNanos(
-                                System.currentTimeMillis() - statement.session().startEpochMillis()));
+                System.nanoTime() - waitTime.toNanos());
     }
 
-    /** A detached statement's ID is its default idempotency key, in case a client replays its old URL after a restore of the store. */
+    /** A detached statement's ID is its default idempotency key, in case a client replays its old URL after a restore of the store. A resume needs none, since only one call gets a checkpoint. */
     ClientStatement createClusterStatement() {
         ClientStatement conditional = statement.withHeader(
                 ProtocolHeaders.CANCELLATION_KEYS, String.join(",", QueueCancellation.listKeys(this)));
         return SessionProperties.getValue(statement.session(), SessionProperties.DETACHED)
                         && SessionProperties.getValue(statement.session(), SessionProperties.IDEMPOTENCY_KEY)
                                 .isEmpty()
+                        && !RuntimeProcedure.RESUME_QUERY.isCalled(
+                                statement.sql(), statement.session().preparedStatements())
                 ? conditional.withHeader(
                         ProtocolHeaders.SESSION, SessionProperties.IDEMPOTENCY_KEY.name() + "=" + queryId)
                 : conditional;

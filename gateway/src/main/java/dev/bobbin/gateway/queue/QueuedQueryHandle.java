@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a {@link QueuedQuery} that a gateway keeps in its heap. The text and the headers stay in the store.
  *
- * @param createdNanos the query's creation in {@link System#nanoTime}, as the wall clock gave it when this gateway loaded the query
+ * @param createdNanos the query's creation in {@link System#nanoTime}, as this gateway estimated it when it loaded the query
  */
 public record QueuedQueryHandle(
         QueryId queryId,

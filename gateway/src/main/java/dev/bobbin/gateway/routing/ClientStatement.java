@@ -4,16 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.Comparators;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
+import dev.bobbin.gateway.util.MonotonicTimestamps;
 import dev.bobbin.http.OutgoingRequest;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.SegmentOptions;
 import dev.bobbin.http.protocol.SessionHeaders;
 import dev.bobbin.http.protocol.StatementResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClientStatement(String sql, String baseUri, List<Header> headers, Session session) {
     private static final String EXTRA_CREDENTIAL = "X-Trino-Extra-Credential";
+
+    /** Only gateways read this header, whose value comes from {@link MonotonicTimestamps}. */
+    private static final String ARRIVAL_TIMESTAMP = "X-Bobbin-Arrival-Timestamp";
 
     /** Bounds the values that stay in the heap whole while a query waits or is listed. PostgreSQL indexes at most 2,704 bytes. */
     private static final int MAX_NAME_BYTES = 2048;
@@ -56,7 +62,28 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
                 .map(ClientStatement::createHeader)
                 .toList();
         return new ClientStatement(
-                sql, baseUri, headers, SessionHeaders.parseSession(requestHeaders, startEpochMillis, 0));
+                        sql, baseUri, headers, SessionHeaders.parseSession(requestHeaders, startEpochMillis, 0))
+                .withHeader(ARRIVAL_TIMESTAMP, MonotonicTimestamps.createTimestamp(Duration.ZERO));
+    }
+
+    /** Returns the time since the statement arrived. On the machine that has received it, a jump of the clock ahead does not count. */
+    public Duration getWaitTime() {
+        Duration wallTime = Duration.ofMillis(Math.max(0, System.currentTimeMillis() - session.startEpochMillis()));
+        return headers.stream()
+                .filter(header -> header.name().equals(ARRIVAL_TIMESTAMP))
+                .flatMap(header -> MonotonicTimestamps.findAge(header.value()).stream())
+                .reduce(wallTime, Comparators::min);
+    }
+
+    /** Returns this statement as one that has arrived {@code waitTime} ago, by the present clocks. */
+    public ClientStatement withWaitTime(Duration waitTime) {
+        return new ClientStatement(
+                        sql,
+                        baseUri,
+                        withoutHeaders(Set.of(ARRIVAL_TIMESTAMP)).headers(),
+                        SessionHeaders.parseSession(
+                                createFields(), System.currentTimeMillis() - waitTime.toMillis(), 0))
+                .withHeader(ARRIVAL_TIMESTAMP, MonotonicTimestamps.createTimestamp(waitTime));
     }
 
     private static Header createHeader(HttpField field) {
@@ -139,9 +166,7 @@ public record ClientStatement(String sql, String baseUri, List<Header> headers, 
     OutgoingRequest toRequest(boolean unlessDraining) {
         HttpFields.Mutable fields = createFields()
                 .add(ProtocolHeaders.BASE_URI, baseUri)
-                .add(
-                        ProtocolHeaders.GATEWAY_WAIT_MILLIS,
-                        Math.max(0, System.currentTimeMillis() - session.startEpochMillis()));
+                .add(ProtocolHeaders.GATEWAY_WAIT_MILLIS, getWaitTime().toMillis());
         if (unlessDraining) {
             fields.add(ProtocolHeaders.UNLESS_DRAINING, "true");
         }

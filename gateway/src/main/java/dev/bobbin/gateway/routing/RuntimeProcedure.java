@@ -45,6 +45,10 @@ public enum RuntimeProcedure {
         this.parameterName = parameterName;
     }
 
+    public boolean isCalled(String sql, Map<String, String> preparedStatements) {
+        return findCall(sql, preparedStatements).isPresent();
+    }
+
     /** Like {@link #findArgument}, but also empty if the argument is not a query ID. */
     public Optional<QueryId> findQueryId(String sql, Map<String, String> preparedStatements) {
         return findArgument(sql, preparedStatements).filter(QueryId::isValid).map(QueryId::new);

@@ -123,9 +123,8 @@ public final class Authenticator {
      * @throws BobbinException if the principal may not act as the user, or the LDAP server fails
      */
     public HttpFields applySessionUser(Principal principal, HttpFields headers) {
-        HttpFields.Mutable result = HttpFields.build(headers).remove(ProtocolHeaders.GROUPS);
-        String requested =
-                Strings.nullToEmpty(headers.get(ProtocolHeaders.USER)).strip();
+        HttpFields.Mutable result = SessionHeaders.decodeNames(headers).remove(ProtocolHeaders.GROUPS);
+        String requested = Strings.nullToEmpty(result.get(ProtocolHeaders.USER)).strip();
         String user = requested.isEmpty() ? principal.user() : requested;
         if (!principal.hasAccess(user)) {
             throw new BobbinException(
@@ -172,8 +171,9 @@ public final class Authenticator {
 
     private Optional<Principal> findValidPrincipal(HttpCall call) throws InterruptedException {
         if (!verifier.isEnabled()) {
-            return Optional.of(
-                    getPrincipal(call.findHeader(ProtocolHeaders.USER).orElse("anonymous")));
+            return Optional.of(getPrincipal(call.findHeader(ProtocolHeaders.USER)
+                    .map(_ -> SessionHeaders.decodeNames(call.getHeaders()).get(ProtocolHeaders.USER))
+                    .orElse("anonymous")));
         }
         try {
             return verifier.verifyCredentials(

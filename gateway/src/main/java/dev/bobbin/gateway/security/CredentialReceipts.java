@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
+import java.net.URI;
 import java.security.MessageDigest;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -28,6 +29,13 @@ public final class CredentialReceipts {
     /** Returns a slug, or a path that has one, without the receipt. */
     public static String removeReceipt(String text) {
         return RECEIPT.matcher(text).replaceFirst("");
+    }
+
+    /** Returns the path of a page with {@code receipt} after its slug, which precedes the token. */
+    public static String addReceipt(String pagePath, String receipt) {
+        return new StringBuilder(pagePath)
+                .insert(URI.create(pagePath).getRawPath().lastIndexOf('/'), receipt)
+                .toString();
     }
 
     /** Returns the suffix for a slug. */

@@ -1,5 +1,7 @@
 package dev.bobbin.gateway.transfer;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.BobbinException;
@@ -57,6 +59,11 @@ public final class ReadMover implements AutoCloseable {
     private final TransferProtocol protocol;
     private final Duration maxOutageDuration;
     private final Counter movedQueries;
+
+    /** The moved reads whose clients had not started them in their first clusters. Only a client starts such a read. */
+    private final Cache<QueryId, Boolean> unstartedTargetIds =
+            Caffeine.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
+
     private final PeriodicTask moveTask;
     private final PeriodicTask completionTask;
 
@@ -205,6 +212,8 @@ public final class ReadMover implements AutoCloseable {
             for (QuerySummary query : cluster.getLiveQueries().getAll()) {
                 findKnownTransfer(query.queryId()).ifPresent(transfer -> recordMove(cluster, query, transfer));
             }
+        }
+        for (Cluster cluster : clusters.getAll()) {
             if (cluster.getLeader().findReport().isPresent()) {
                 Set<QueryId> listedIds = Set.copyOf(cluster.listBlockingQueryIds());
                 List<Transfer> incomplete = transfers.stream()
@@ -221,6 +230,9 @@ public final class ReadMover implements AutoCloseable {
     }
 
     private void recordMove(Cluster source, QuerySummary query, Transfer transfer) {
+        if (!source.getLiveQueries().isActive(query)) {
+            unstartedTargetIds.put(transfer.targetId(), true);
+        }
         source.getLiveQueries().remove(query.queryId());
         history.add(query.withFailure(Failure.of(
                 GatewayErrorCode.QUERY_MOVED,
@@ -232,7 +244,8 @@ public final class ReadMover implements AutoCloseable {
         if (cluster.getId().equals(transfer.sourceId().getClusterId())) {
             var _ = sendOnce(
                     cluster, OutgoingRequest.of("DELETE", CoordinatorPaths.QUERIES + "/" + transfer.sourceId()));
-        } else if (dispatcher.admitStart(cluster, transfer.targetId(), HttpFields.EMPTY)) {
+        } else if (unstartedTargetIds.getIfPresent(transfer.targetId()) == null
+                && dispatcher.admitStart(cluster, transfer.targetId(), HttpFields.EMPTY)) {
             boolean submission = transfer.isSubmission();
             // A page is discarded unread. The last poll of submit_query closes its reader, for which a drain would
             // wait.

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -172,6 +173,19 @@ class UsageStoreTest {
         }
 
         assertThat(sentIds).containsExactly("c_c1");
+    }
+
+    @Test
+    void queriesThatAreListedAgainDoNotDelayANewOne() {
+        String[] queryIds =
+                IntStream.range(0, 200).mapToObj("q%d_c1"::formatted).toArray(String[]::new);
+        recordQueries(queryIds);
+        database.update("INSERT INTO pending_usage VALUES ('new_c1', 0, TRUE)");
+        new HistoryStore(database).save(List.of(createSummary("new_c1", "SELECT 1", 1)));
+
+        recordQueries(queryIds);
+
+        assertThat(readTotals().queryCount()).isEqualTo(queryIds.length + 1);
     }
 
     /** A table lacks its key while {@code pg_restore} runs, and a duplicate would keep that from creating it. */

@@ -1,6 +1,7 @@
 package dev.bobbin.http.protocol;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -149,6 +150,24 @@ public final class SessionHeaders {
                             .formatted(value.length(), maxBytes));
         }
         return value;
+    }
+
+    /**
+     * Returns {@code headers} with the user, catalog and schema decoded, if a client has sent a Latin-1 name as UTF-8. The server reads
+     * every header as Latin-1, in which such a sequence is no plausible name.
+     */
+    public static HttpFields.Mutable decodeNames(HttpFields headers) {
+        HttpFields.Mutable decoded = HttpFields.build(headers);
+        for (String name : List.of(ProtocolHeaders.USER, ProtocolHeaders.CATALOG, ProtocolHeaders.SCHEMA)) {
+            String value = headers.get(name);
+            if (value != null && !CharMatcher.ascii().matchesAllOf(value)) {
+                String text = new String(value.getBytes(ISO_8859_1), UTF_8);
+                if (HEADER_CHARACTERS.matchesAllOf(text)) {
+                    decoded.put(name, text);
+                }
+            }
+        }
+        return decoded;
     }
 
     /** Returns whether a header carries {@code user} unchanged. */

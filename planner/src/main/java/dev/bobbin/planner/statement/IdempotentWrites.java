@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.core.vector.Value;
@@ -87,6 +88,9 @@ final class IdempotentWrites {
                 : sessionKey;
         Function<ClientKey, Optional<Long>> findCommit =
                 candidate -> target.catalog().findClientCommit(target.getSchema(), target.getTable(), candidate);
+        if (SessionProperties.isGatewayKey(name) && !isSupported(() -> findCommit.apply(key))) {
+            return planner.get();
+        }
         // The second lookup throws if another statement has the session's key, since the retry of that one would
         // restore no rows.
         Supplier<Optional<PlannedStatement>> earlierResult = () -> findCommit
@@ -104,6 +108,18 @@ final class IdempotentWrites {
             case PlannedStatement.Change(PlannedChange change) -> new PlannedStatement.Change(addKey.apply(change));
             default -> planned;
         });
+    }
+
+    private static boolean isSupported(Supplier<?> lookup) {
+        try {
+            var _ = lookup.get();
+            return true;
+        } catch (BobbinException e) {
+            if (e.getFailure().hasCode(StandardErrorCode.NOT_SUPPORTED)) {
+                return false;
+            }
+            throw e;
+        }
     }
 
     /**

@@ -26,6 +26,7 @@ public final class SlowLink implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 4096, InetAddress.getLoopbackAddress());
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final Semaphore fullChunks = new Semaphore(0);
+    private final Semaphore drops = new Semaphore(0);
     private volatile CountDownLatch stall = new CountDownLatch(0);
 
     public SlowLink(int targetPort) throws IOException {
@@ -49,6 +50,11 @@ public final class SlowLink implements AutoCloseable {
         ProcessCluster.waitUntil(count + " long responses are stalled", () -> fullChunks.availablePermits() >= count);
     }
 
+    /** Closes the next {@code count} connections before their requests are relayed. */
+    public void dropConnections(int count) {
+        drops.release(count);
+    }
+
     /** Returns when another long response passes. */
     public void awaitResponse() {
         fullChunks.drainPermits();
@@ -64,6 +70,10 @@ public final class SlowLink implements AutoCloseable {
     }
 
     private Void relay(Socket client, int targetPort) throws IOException, InterruptedException {
+        if (drops.tryAcquire()) {
+            client.close();
+            return null;
+        }
         sockets.add(client);
         try (client;
                 Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {

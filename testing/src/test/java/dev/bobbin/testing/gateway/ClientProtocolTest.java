@@ -8,7 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
+import dev.bobbin.cli.sql.QueryListener;
+import dev.bobbin.cli.sql.SqlSession;
+import dev.bobbin.core.id.QueryId;
 import dev.bobbin.core.session.Session;
+import io.trino.client.Column;
+import io.trino.client.QueryStatusInfo;
 import io.trino.jdbc.QueryStats;
 import io.trino.jdbc.TrinoConnection;
 import io.trino.jdbc.TrinoStatement;
@@ -23,6 +28,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import okhttp3.OkHttpClient;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -52,6 +58,31 @@ class ClientProtocolTest {
         assertThat(last.has("nextUri")).isFalse();
         assertThat(last.has("data")).isFalse();
         assertThat(last.requiredAt("/stats/state").asString()).isEqualTo("FINISHED");
+    }
+
+    @Test
+    void shellRunsAStatementWithNamesBeyondAscii() {
+        SqlSession shell = new SqlSession(
+                new OkHttpClient(),
+                SqlSession.createSessionBuilder(client.server(), "José")
+                        .catalog("files")
+                        .schema("zürich")
+                        .build(),
+                Map.of());
+
+        QueryListener listener = new QueryListener() {
+            @Override
+            public void onProgress(QueryStatusInfo status) {}
+
+            @Override
+            public void onRow(List<Column> columns, List<Object> row) {}
+        };
+
+        QueryId queryId = new QueryId(shell.execute("CALL", listener).getId());
+
+        assertThat(deployment.clusters.getFirst().queries.get(queryId).session)
+                .extracting(Session::user, Session::schema)
+                .containsExactly("José", "zürich");
     }
 
     @Test

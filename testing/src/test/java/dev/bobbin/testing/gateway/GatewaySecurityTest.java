@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,13 @@ class GatewaySecurityTest {
         bob = anonymous.withPassword("bob", "bob:password");
         admin = anonymous.withPassword("root", "root:password");
         Await.until(() -> anonymous.getStatus("GET", "/health/ready") == 200);
+    }
+
+    /** A statement that stays in the shared queue would hold a later test's statement, and fail that test only now and then. */
+    @AfterEach
+    void checkQueueIsEmpty() {
+        assertThat(admin.getJson("/api/v1/queries?cluster=gateway&state=QUEUED"))
+                .isEmpty();
     }
 
     @Test

@@ -1,7 +1,9 @@
 package dev.bobbin.testing.gateway;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.http.Json;
 import dev.bobbin.http.protocol.ProtocolHeaders;
@@ -13,6 +15,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -21,6 +24,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -124,11 +128,55 @@ class LargeResultIT {
                         response.headers().allValues("Content-Encoding").contains("gzip"));
     }
 
+    /** The gateway has no budget for a second copy, which it would read from the spool before it asks the leader for the page. */
+    @Test
+    void anOversizedSegmentIsReadOnlyByTheLeader() throws Exception {
+        String columns = IntStream.range(0, 16)
+                .mapToObj(
+                        "array_join(transform(sequence(1, 10000), n -> to_base64(sha512(to_big_endian_64(n * 100 + r_regionkey + %d)))), '')"
+                                ::formatted)
+                .collect(joining(", "));
+        List<JsonNode> segments = new ArrayList<>();
+        for (HttpResponse<byte[]> response : runSql(
+                "SELECT " + columns + " FROM tpch.tiny.region WHERE r_regionkey = 1",
+                "X-Trino-Query-Data-Encoding",
+                "json+zstd",
+                "X-Trino-Session",
+                "spooling_enabled=true")) {
+            parseBody(response).path("data").path("segments").forEach(segments::add);
+        }
+        JsonNode segment = segments.getFirst();
+        // The first download loads classes.
+        int sizeBytes = fetchSegment(segment, segment).body().length;
+        long initialBytes = countSpoolReadBytes();
+
+        assertThat(fetchSegment(segment, segment).body()).hasSize(sizeBytes);
+
+        assertThat(countSpoolReadBytes() - initialBytes).isLessThan(sizeBytes * 3L / 2);
+    }
+
+    private static long countSpoolReadBytes() throws IOException {
+        long sizeBytes = 0;
+        for (LocalNode node : cluster.getNodes(Role.SPOOL)) {
+            for (long pid : node.getProcess().findHandle().map(ProcessHandle::pid).stream()
+                    .toList()) {
+                sizeBytes += Long.parseLong(Files.readAllLines(Path.of("/proc/" + pid + "/io"))
+                        .getFirst()
+                        .replace("rchar: ", ""));
+            }
+        }
+        return sizeBytes;
+    }
+
     private static List<HttpResponse<byte[]>> runQuery(String... headers) throws Exception {
+        return runSql(SQL, headers);
+    }
+
+    private static List<HttpResponse<byte[]>> runSql(String sql, String... headers) throws Exception {
         HttpRequest.Builder request = HttpRequest.newBuilder(cluster.getUri().resolve("/v1/statement"))
                 .header("X-Trino-User", "alice")
                 .headers(headers)
-                .POST(HttpRequest.BodyPublishers.ofString(SQL));
+                .POST(HttpRequest.BodyPublishers.ofString(sql));
         List<HttpResponse<byte[]>> responses = new ArrayList<>();
         while (true) {
             responses.add(HTTP.send(request.build(), HttpResponse.BodyHandlers.ofByteArray()));

@@ -9,9 +9,18 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.net.LoopbackPorts;
+import dev.bobbin.core.thread.Polling;
+import dev.bobbin.gateway.security.PasswordFile;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -229,6 +238,61 @@ class LostClusterTest {
     }
 
     @Test
+    void aMoveDoesNotStartAReadThatItsClientNeverPolled() {
+        start(Map.of());
+        JsonNode unpolled =
+                client.withHeader("X-Trino-Session", "detached=true").post("TABLE unpolled");
+        client.finish(client.post("CALL system.runtime.submit_query('TABLE running')"));
+        Await.until(() -> client.getJson("/api/v1/queries?text=" + getId(unpolled))
+                        .at("/0/elapsedMillis")
+                        .asLong()
+                > 6000);
+
+        declareLost(source);
+        Await.until(() -> target.queries.size() == 2 && target.countStarted() > 0);
+
+        assertThat(Polling.waitUntil(Duration.ofSeconds(3), () -> target.countStarted() > 1))
+                .isFalse();
+        Await.until(() -> deployment.getQuery(client.poll(client.poll(unpolled))).started);
+    }
+
+    @Test
+    void aMovedReadKeepsTheReceiptOfItsCredentials() throws IOException {
+        deployment = new ScriptedDeployment(directory, 2, Map.of("security.shared-secret", "a-secret-of-the-test"));
+        Path passwordFile = Files.writeString(directory.resolve("passwords"), PasswordFile.createLine("alice", "pw"));
+        deployment.properties.putAll(
+                Map.of("gateway.password-file", passwordFile.toString(), "security.admin-users", "alice"));
+        source = deployment.clusters.getFirst();
+        target = deployment.clusters.getLast();
+        target.refusal = Failure.of(StandardErrorCode.QUERY_QUEUE_FULL, "The queue is full");
+        client = deployment.startGateway("first").withPassword("alice", "pw");
+        Await.until(() -> client.getStatus("GET", "/health/clusters") == 200);
+        JsonNode read = client.poll(client.post("TABLE"));
+
+        declareLost(source);
+        Await.until(() -> getId(client.poll(read)).endsWith("_c2"));
+
+        String path = getNextPath(read);
+        JsonNode moved = client.poll(read);
+        assertThat(getNextPath(moved)).endsWith(path.substring(path.indexOf('~')));
+        assertThat(client.poll(moved).has("error")).isFalse();
+    }
+
+    @Test
+    void aGatewayThatHasNotLoadedAMoveFollowsItAfterTheLostClusterIsRemoved() throws SQLException {
+        start(Map.of());
+        JsonNode moved = moveReadAndRestoreSource();
+        deployment.properties.put("gateway.clusters", target.formatDefinition());
+        // The refresh of all moves fails, and the look-up of one does not.
+        try (Connection connection = DriverManager.getConnection(deployment.properties.get("gateway.store.url"));
+                Statement statement = connection.createStatement()) {
+            statement.execute("ALTER TABLE query_transfer RENAME COLUMN moved_millis TO unreadable");
+        }
+
+        assertThat(getId(deployment.startReadyGateway("second").poll(moved))).endsWith("_c2");
+    }
+
+    @Test
     void aLaterPageNeverLeadsToTheNewRun() {
         start(Map.of());
         JsonNode read = client.poll(client.post("TABLE"));
@@ -282,7 +346,11 @@ class LostClusterTest {
         JsonNode moved = moveReadAndRestoreSource();
         deployment.properties.put("gateway.clusters", source.formatDefinition());
 
-        assertThat(startGatewayWithoutStore().poll(moved).has("data")).isFalse();
+        RawClient isolated = startGatewayWithoutStore();
+
+        assertThat(Polling.waitUntil(
+                        Duration.ofSeconds(60), () -> isolated.poll(moved).has("data")))
+                .isFalse();
     }
 
     /** The source returns with the result, and no gateway is left that would kill the query there. */

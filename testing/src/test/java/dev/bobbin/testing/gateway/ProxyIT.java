@@ -11,33 +11,51 @@ import com.sun.net.httpserver.HttpServer;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.net.LoopbackPorts;
 import dev.bobbin.gateway.store.EmbeddedStore;
-import dev.bobbin.testing.ExpectedFailure;
+import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
+import dev.bobbin.testing.process.SlowLink;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Gateways behind the shipped HAProxy configuration. */
 @EnabledIfSystemProperty(named = ChildProcess.PYTHON_PROPERTY, matches = ".+")
 class ProxyIT {
     private final int proxyPort = LoopbackPorts.allocatePort();
+    private final int largeProxyPort = LoopbackPorts.allocatePort();
     private final RawClient client = new RawClient(URI.create("http://127.0.0.1:" + proxyPort));
+
+    /** The stock clients follow redirects. */
+    @AutoClose
+    private final HttpClient redirectedHttp = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build();
 
     @TempDir
     private Path directory;
@@ -96,22 +114,60 @@ class ProxyIT {
     }
 
     @Test
-    @ExpectedFailure("cut-large-page-fails-client")
     void cutPageWithALargeRowBecomesStatus502() throws IOException {
         checkCutPages(3_000_000, 7_900_000);
     }
 
     /** A function can build a value of 16 MB. */
     @Test
-    @ExpectedFailure("cut-large-page-fails-client")
     void cutPageWithTheLargestValueBecomesStatus502() throws IOException {
         checkCutPages(17_000_000, 24_900_000);
     }
 
     @Test
-    @ExpectedFailure("cut-large-page-fails-client")
     void cutPageWithTwoOfTheLargestValuesBecomesStatus502() throws IOException {
         checkCutPages(34_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stockClientsReadLargePagesWithAndWithoutTheSecondProxy(boolean hasLargeProxy) throws Exception {
+        String sql = "pages 2 300000";
+        try (ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of())) {
+            int port = deployment.startReadyGateway("gateway").server().getPort();
+            try (ChildProcess _ = hasLargeProxy ? startLargeProxy(port) : null;
+                    ChildProcess _ = startProxy(port, port);
+                    ChildProcess python =
+                            ChildProcess.startPython(directory, "count_rows.py", Integer.toString(proxyPort), sql);
+                    Connection connection = client.connectJdbc();
+                    Statement statement = connection.createStatement()) {
+                assertThat(ScriptedResults.readRows(statement.executeQuery(sql)))
+                        .isEqualTo(600_000);
+                assertThat(python.awaitExit(0).strip()).isEqualTo("600000");
+            }
+        }
+    }
+
+    /** The driver repeats no request for a segment, not even after status 502. */
+    @Test
+    void jdbcSurvivesACutSegment() throws Exception {
+        try (ProcessCluster cluster =
+                        ProcessCluster.start(directory.resolve("state"), "--workers=1", "--spool-nodes=2");
+                SlowLink link = new SlowLink(cluster.getUri().getPort());
+                ChildProcess _ = startProxy(link.getPort(), link.getPort());
+                Connection connection = DriverManager.getConnection("jdbc:trino://127.0.0.1:" + proxyPort
+                        + "?user=alice&encoding=json&sessionProperties=spooling_enabled:true");
+                Statement statement = connection.createStatement()) {
+            FutureTask<Integer> rowCount = new FutureTask<>(
+                    () -> ProcessCluster.readRows(statement.executeQuery("SELECT * FROM tpch.\"sf0.1\".orders"))
+                            .size());
+            Thread.startVirtualThread(rowCount);
+
+            link.stallResponses(1);
+            link.cutConnections();
+
+            assertThat(rowCount.get()).isEqualTo(150_000);
+        }
     }
 
     /** HAProxy copies the whole buffer of each request that it can retry, whatever the size of the request. */
@@ -190,12 +246,14 @@ class ProxyIT {
         });
         gateway.start();
         int port = gateway.getAddress().getPort();
-        try (ChildProcess _ = startProxy(port, port)) {
+        RawClient redirected = new RawClient(redirectedHttp, client.server(), Map.of());
+        try (ChildProcess _ = startLargeProxy(port);
+                ChildProcess _ = startProxy(port, port)) {
             checkState(client.getStatus("GET", "/page?1000000") == 502, "A page of 1 MB is not protected");
             // HAProxy also answers 502 if it notices the closed connection before it forwards the headers.
             for (int requestCount = 0; requestCount < 20; requestCount++) {
                 for (int sizeBytes : pageSizesBytes) {
-                    assertThatCode(() -> assertThat(client.getStatus("GET", "/page?" + sizeBytes))
+                    assertThatCode(() -> assertThat(redirected.getStatus("GET", "/page?" + sizeBytes))
                                     .isEqualTo(502))
                             .doesNotThrowAnyException();
                 }
@@ -206,18 +264,30 @@ class ProxyIT {
     }
 
     private ChildProcess startProxy(int firstPort, int secondPort) throws IOException {
+        return startHaproxy(proxyPort, firstPort, secondPort, Map.of("BOBBIN_BIND", "127.0.0.1:" + proxyPort));
+    }
+
+    private ChildProcess startLargeProxy(int gatewayPort) throws IOException {
+        return startHaproxy(largeProxyPort, gatewayPort, gatewayPort, Map.of());
+    }
+
+    private ChildProcess startHaproxy(int port, int firstPort, int secondPort, Map<String, String> role)
+            throws IOException {
+        Map<String, String> environment = new HashMap<>(role);
+        environment.putAll(Map.of(
+                "BOBBIN_LARGE_PAGE_PROXY", "127.0.0.1:" + largeProxyPort,
+                "BOBBIN_GATEWAY_1", "127.0.0.1:" + firstPort,
+                "BOBBIN_GATEWAY_2", "127.0.0.1:" + secondPort));
         ChildProcess proxy = new ChildProcess(
                 directory,
-                Map.of(
-                        "BOBBIN_BIND", "127.0.0.1:" + proxyPort,
-                        "BOBBIN_GATEWAY_1", "127.0.0.1:" + firstPort,
-                        "BOBBIN_GATEWAY_2", "127.0.0.1:" + secondPort),
+                environment,
                 List.of(
                         "/usr/sbin/haproxy",
                         "-db",
                         "-f",
                         Path.of("../deploy/haproxy.cfg").toAbsolutePath().toString()));
-        Await.until(() -> catchThrowable(() -> client.getStatus("GET", "/health/live")) == null);
+        RawClient direct = new RawClient(URI.create("http://127.0.0.1:" + port));
+        Await.until(() -> catchThrowable(() -> direct.getStatus("GET", "/health/live")) == null);
         return proxy;
     }
 }

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 @EnabledIfSystemProperty(named = ChildProcess.PYTHON_PROPERTY, matches = ".+")
@@ -67,6 +69,65 @@ class SharedPostgresStoreIT {
         }
     }
 
+    /** A poll begins the commit of a write. A lock delays the new gateway's first read of the unconfirmed cancels. */
+    @Test
+    void aNewGatewayRelaysNoPollOfAWriteBeforeItsStoredCancellation(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory);
+                ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of());
+                Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            deployment.properties.put("gateway.store.url", postgres.getUrl());
+            ScriptedCluster cluster = deployment.clusters.getFirst();
+            RawClient first = deployment.startReadyGateway("first");
+            JsonNode write = first.poll(first.post("INSERT"));
+            cluster.setLeader(ScriptedCluster.NO_LEADER);
+            assertThat(first.getStatus("DELETE", "/api/v1/queries/" + RawClient.getId(write)))
+                    .isEqualTo(503);
+            deployment.stopGateway("first");
+            cluster.setLeader(1);
+            deployment.getQuery(write).requestCount.set(0);
+            connection.setAutoCommit(false);
+            statement.execute("LOCK TABLE pending_cancellation");
+
+            RawClient second = deployment.startReadyGateway("second");
+            JsonNode held = second.poll(write);
+
+            assertThat(deployment.getQuery(write).requestCount).hasValue(0);
+            connection.rollback();
+            assertThat(RawClient.getErrorName(second.finish(held))).isEqualTo("ADMINISTRATIVELY_KILLED");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredQueueGivesItsClientTheEarlierOutcome(boolean canceled, @TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory);
+                ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of());
+                Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            deployment.properties.put("gateway.store.url", postgres.getUrl());
+            RawClient client = deployment.startReadyGateway("first");
+            client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+            JsonNode queued = client.poll(
+                    client.withHeader("X-Trino-Session", "detached=true").post("ALTER"));
+            if (canceled) {
+                assertThat(client.getStatus("DELETE", RawClient.getNextPath(queued)))
+                        .isEqualTo(204);
+            }
+            client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+            client.finish(queued);
+            deployment.stopGateway("first");
+            statement.execute(
+                    "UPDATE queued_query SET outcome_millis = NULL, outcome_json = NULL, claim_expiry_millis = 0");
+
+            JsonNode outcome = deployment.startReadyGateway("first").finish(queued);
+
+            assertThat(outcome.at("/error/errorName").asString("no error"))
+                    .isEqualTo(canceled ? "USER_CANCELED" : "no error");
+            assertThat(deployment.clusters.getFirst().countStarted()).isEqualTo(canceled ? 0 : 1);
+        }
+    }
+
     @Test
     void aRestoredQueueStartsNoDetachedQuery(@TempDir Path directory) throws Exception {
         try (PostgresServer postgres = new PostgresServer(directory);
@@ -76,7 +137,8 @@ class SharedPostgresStoreIT {
             deployment.properties.put("gateway.store.url", postgres.getUrl());
             RawClient client = deployment.startReadyGateway("first");
             client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
-            client.poll(client.withHeader("X-Trino-Session", "detached=true").post("pages 1"));
+            JsonNode queued = client.poll(
+                    client.withHeader("X-Trino-Session", "detached=true").post("pages 1"));
             deployment.stopGateway("first");
             statement.execute(
                     "ALTER TABLE queued_query RENAME TO backup; CREATE TABLE queued_query (LIKE backup INCLUDING ALL)");
@@ -90,6 +152,9 @@ class SharedPostgresStoreIT {
                     .filteredOn(query -> query.started)
                     .extracting(query -> query.sql)
                     .containsExactly("pages 2");
+
+            assertThat(restored.readLastPage(queued).required("data")).hasSize(100);
+            assertThat(deployment.clusters.getFirst().countStarted()).isEqualTo(2);
         }
     }
 }

@@ -190,7 +190,8 @@ class StoreFailureTest {
 
         RawClient restored = deployment.startReadyGateway("first");
         restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
-        assertThat(restored.finish(queued).has("error")).isTrue();
+        assertThat(getErrorName(restored.finish(queued))).isEqualTo("USER_CANCELED");
+        assertThat(deployment.clusters.getFirst().countStarted()).isZero();
     }
 
     @Test
@@ -423,6 +424,58 @@ class StoreFailureTest {
         assertThat(deployment.clusters.getFirst().queries.values()).containsExactly(query);
     }
 
+    /** A statement's start that is two hours earlier stands for a clock that is two hours ahead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWrongClockDoesNotCountTowardAWait(boolean fromAnotherMachine) {
+        RawClient client = deployment.startReadyGateway("first");
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        JsonNode queued = client.post("pages 1");
+        deployment.stopGateway("first");
+        try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+            String json = database.query("SELECT query_json FROM queued_query", row -> row.getString(1))
+                    .getFirst()
+                    .replaceFirst("(\"startEpochMillis\":)\\d+", "$1" + (System.currentTimeMillis() - 7_200_000));
+            database.update("DELETE FROM queued_query");
+            if (fromAnotherMachine) {
+                json = json.replaceAll("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}", "another-boot-id");
+                deployment.startReadyGateway("first");
+                // The failure of this statement shows that the gateway has listed the queue twice.
+                for (int count = 0; count < 2; count++) {
+                    client.finish(client.withHeader("X-Trino-Session", "query_max_run_time=1ms")
+                            .post("wait"));
+                }
+            }
+            database.update(
+                    "INSERT INTO queued_query (query_id, query_json) VALUES (?, ?)", RawClient.getId(queued), json);
+        }
+        if (!fromAnotherMachine) {
+            deployment.startReadyGateway("first");
+        }
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        JsonNode outcome = client.finish(queued);
+
+        assertThat(outcome.has("error")).as(outcome.toString()).isFalse();
+        assertThat(deployment.clusters.getFirst().gatewayWaitsMillis.values())
+                .singleElement()
+                .matches(waitMillis -> waitMillis < 3_600_000);
+    }
+
+    @Test
+    void aDetachedResumeThatHasWaitedHasNoIdempotencyKey() {
+        RawClient client = deployment.startReadyGateway("first");
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        JsonNode queued =
+                client.withHeader("X-Trino-Session", "detached=true").post("CALL system.runtime.resume_query('q_c1')");
+        assertThat(RawClient.getId(queued)).endsWith("_gateway");
+        cluster.setLeader(1);
+
+        assertThat(deployment.getQuery(client.finish(queued)).session.properties())
+                .containsOnlyKeys("detached");
+    }
+
     @Test
     void theHistoryOmitsADamagedRow() throws SQLException {
         RawClient client = deployment.startReadyGateway("first");
@@ -492,6 +545,45 @@ class StoreFailureTest {
             assertThat(database.query("SELECT query_id FROM pending_cancellation", row -> row.getString(1)))
                     .containsExactly("q_c2");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWaitingDetachedQueryOutlastsAnOutageAndStartsOnce(boolean restartsGateway) throws SQLException {
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = enqueueDetachedQuery(client);
+        startQueueOutage();
+        if (restartsGateway) {
+            deployment.stopGateway("first");
+            deployment.startReadyGateway("first");
+        }
+        JsonNode held = client.poll(queued);
+        assertThat(held.has("error")).isFalse();
+        assertThat(held.requiredAt("/stats/state").asString()).isEqualTo("QUEUED");
+
+        endQueueOutage();
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        assertThat(client.readLastPage(held).required("data")).hasSize(100);
+        assertThat(deployment.clusters.getFirst().countStarted()).isOne();
+    }
+
+    @Test
+    @ExpectedFailure("statement-overtakes-through-another-gateway")
+    void aBurstOverTwoGatewaysKeepsAUserLimit() {
+        RawClient first = deployment.startReadyGateway("first");
+        first.sendForJson("PUT", "/api/v1/routing-rules", "{\"userLimits\": [{\"maxLiveQueries\": 1}]}");
+        RawClient second = deployment.startReadyGateway("second");
+        for (RawClient gateway : List.of(first, second)) {
+            // A gateway has listed the cluster and read the rules once it has run a statement of a user with a limit.
+            gateway.getJson("/api/v1/routing-rules");
+            RawClient other = gateway.withUser("user" + gateway.server().getPort());
+            other.finish(other.post("pages 1"));
+        }
+        deployment.clusters.getFirst().freezeListing();
+
+        assertThat(Stream.of(first, second).map(gateway -> gateway.poll(gateway.post("wait"))))
+                .anyMatch(response -> RawClient.getId(response).endsWith("_gateway"));
     }
 
     @Test

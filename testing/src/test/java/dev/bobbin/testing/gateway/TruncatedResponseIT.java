@@ -30,4 +30,20 @@ class TruncatedResponseIT {
             assertThat(python.awaitExit(0).strip()).isEqualTo("120000");
         }
     }
+
+    /** A relay closes the first three connections without a response, as three gateways do that are killed in turn. */
+    @Test
+    @ExpectedFailure("gateway-kill-fails-jdbc-post")
+    void pythonClientSurvivesThreeKillsDuringOneRequestWithoutHaproxy(@TempDir Path directory)
+            throws IOException, InterruptedException {
+        try (ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of());
+                SlowLink link = new SlowLink(
+                        deployment.startReadyGateway("gateway").server().getPort())) {
+            link.dropConnections(3);
+            try (ChildProcess python =
+                    ChildProcess.startPython(directory, "count_rows.py", Integer.toString(link.getPort()), "pages 1")) {
+                assertThat(python.awaitExit(0).strip()).isEqualTo("100");
+            }
+        }
+    }
 }

@@ -53,6 +53,9 @@ class UnattendedQueryIT {
                 directory.resolve("state"),
                 "--workers",
                 "1",
+                "--set=catalog.exports.type=files",
+                "--set=catalog.exports.writable=true",
+                "--set=catalog.exports.location=" + Files.createDirectory(directory.resolve("exports")),
                 "--set",
                 "query.client-timeout=3s",
                 "--set",
@@ -96,6 +99,19 @@ class UnattendedQueryIT {
     private static void awaitExpiry(String queryId) throws SQLException {
         Await.until(() -> cluster.query("SELECT 1 FROM system.runtime.queries WHERE query_id = '%s'".formatted(queryId))
                 .isEmpty());
+    }
+
+    @Test
+    void detachedExportThatHasWaitedInTheGatewaySucceeds() {
+        client.finish(client.post("CREATE SCHEMA exports.s"));
+        client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+        JsonNode queued = client.withHeader("X-Trino-Session", "detached=true")
+                .post("CREATE TABLE exports.s.nations AS TABLE tpch.tiny.nation");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        assertThat(RawClient.getId(queued)).endsWith("_gateway");
+        JsonNode outcome = client.finish(queued);
+        assertThat(outcome.path("updateCount").asInt()).as(outcome.toString()).isEqualTo(25);
     }
 
     @Test

@@ -230,11 +230,13 @@ class WebUiIT {
             assertThat(getText()).contains("Scan shipments");
             browser.findElement(By.id("cancel")).click();
             awaitText("The cancel was not confirmed. 503");
+            deployment.getQuery(running).dropsCancels = true;
         } finally {
             cluster.setLeader(0);
         }
         Await.until(() -> !getText().contains("the last known"));
-        assertThat(getText()).containsAnyOf("The cancel was not confirmed. 503", "USER_CANCELED");
+        assertThat(getText()).contains("The cancel was not confirmed. 503");
+        deployment.getQuery(running).dropsCancels = false;
         awaitText("USER_CANCELED");
         Await.until(() -> !browser.findElement(By.id("cancel")).isDisplayed());
         assertThat(getText()).doesNotContain("The cancel was not confirmed");
