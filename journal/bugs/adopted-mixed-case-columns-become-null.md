@@ -7,5 +7,5 @@
   some columns have field IDs is refused.
 - **Failed attempts:** None.
 - **Cost:** Tables that an earlier release has adopted keep their mapping until their files are rewritten, or a later import adds the spelling.
-  Spark's misreading of `TIMESTAMP(MILLIS)` was not examined.
+  See also [adopted-milliseconds-misread-by-spark](adopted-milliseconds-misread-by-spark.md).
 - **Test:** `AdoptionCommitTest.mapsEachSpellingOfAnAddedColumn` and `refusesAFileInWhichOnlySomeColumnsHaveIds`.

@@ -6,4 +6,7 @@
 - **Fix:** They also read those in `bobbin.registered-in` and in the directories above the table, as the collector does.
 - **Failed attempts:** None.
 - **Cost:** One listing for each such directory.
-- **Test:** `CatalogBackupTest.copiesTheListsOfAnEarlierLocation`.
+- **Test:** `CatalogBackupTest.copiesTheListsOfAnEarlierLocation`,
+  `RestMetadataDeletionTest.keepsTheMetadataFilesOfARegisteredTableUnderAnotherLocation`.
+- **Linked locations:** Another tester found that neither leads to the lists of a table that 0.4.0 has registered outside the location. The backup
+  now follows the catalog's links too (`copiesTheListsOfALinkedLocation`).

@@ -11,3 +11,7 @@
 - **Cost:** One listing for each directory above a table in each batch, and one listing of the catalog in each claim. The records of an
   earlier location stay hidden if the new one needs no claim, or if the claim names neither it nor finds a table in it.
 - **Test:** `ChangedCatalogTest`.
+- **Without a claim:** The collector now links a claimed location above its own by itself. A purge also searches above the catalog's tables, the
+  ledger's dropped tables and a REST catalog's schemas, and fails if an unclaimed location has a record of its name. The first purge of a process
+  therefore lists the catalog and scans the ledger. An earlier location to which none of these leads still needs its name in the claim.
+  `aLocationThatNeedsNoClaimFindsTheEarlierRecords` and `aPurgeDeletesTheGarbageOfAnEarlierLocation` show it.

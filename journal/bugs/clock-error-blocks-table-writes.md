@@ -3,8 +3,12 @@
 - **Found by:** An independent tester of clocks.
 - **Symptom:** After one `INSERT` under a clock that was 2 hours ahead, every change of the table failed once the clock was corrected.
 - **Cause:** The Iceberg library stamps snapshots and metadata with the system's clock, and refuses a time over a minute before the table's last one.
-- **Fix:** None; the bug is open.
-- **Failed attempts:** None was built. The library takes no clock, so each of its operations would need metadata with shifted times, and a REST server
-  makes the same check. Lowering the stored times instead would destroy a right history whenever the present clock is the wrong one.
-- **Cost:** The table is read-only for as long as the clock was ahead.
-- **Test:** `ForeignMetadataTest.writesATableWhoseLastCommitIsInTheFuture`, an expected failure.
+- **Fix:** In the types `iceberg` and `iceberg-jdbc`, a commit gives the library the table with the times of its logs shifted to the present, and
+  shifts the result back. No stored time changes, and the new entry follows the last one.
+- **Failed attempts:** None was built. Lowering the stored times would destroy a right history whenever the present clock is the wrong one.
+- **Still open:** A REST server makes the library's check with its own clock, so no client can commit. `iceberg-hive` does not shift times either;
+  that was not built.
+- **Cost:** Until that time is reached, `FOR TIMESTAMP AS OF` the present shows the table from before the wrong commit, and each commit converts the
+  metadata twice more.
+- **Test:** `ForeignMetadataTest.writesATableWhoseLastCommitIsInTheFuture`; `RestKnownIssuesTest.writesATableWhoseLastCommitIsInTheFuture` is expected
+  to fail.

@@ -43,3 +43,19 @@
   of the server; statements continue meanwhile. `CatalogFaultsIT.onlyTheOriginalOfACopiedDatabaseDeletesFiles` restarts it. A SQLite file that is
   overwritten in place and a REST address remain open: every value in them is copied, and a copy that is taken after the last write of a counter or
   token has that too.
+- **Receipts:** The argument above covers only a copy that has every commit. One that lacks a commit differs from a restart. The clean-up of each
+  commit now leaves a receipt in the storage: the key for a JDBC catalog, and the table's last sequence number and snapshot for a REST catalog. A
+  catalog that lacks one leaves a marker, which stops all collection until a new claim. That covers a SQLite file that is overwritten in place and a
+  REST address that leads to an older copy.
+- **Not built:** SQLite's change counter catches up after a few commits, is not maintained in WAL mode, and a read of the file's header would drop the
+  process's locks. A switch that enables collection in a REST catalog would repeat the claim, which is already an explicit command, and would protect
+  nobody who sets it. A table that a REST copy lacks is no evidence, since another engine's drop looks the same.
+- **Clones of memory:** A clone of a running machine has the token and the database's ID. Linux gives a process no VM generation ID, and a container's
+  checkpoint has none. With a JDBC catalog, the clone now stops at the original's next commit, or when the original's collector has seen the receipt
+  of the clone's drop, within a minute. With the type `iceberg`, both use one log, so the clone is an ordinary second cluster.
+- **Proof for the rest:** A copy with every commit has the bytes that the original had, and the original has written nothing since. Until the original
+  acts, the deleting cluster has exactly the inputs of an ordinary `DROP`. `CopiedDatabaseTest.aCopyWithTheOriginalsDatabaseIdKeepsTheOriginalsFiles`
+  gives it those, with the same token, as in a clone, and stays an expected failure.
+- **Cost of receipts:** Two listings, one empty file and one deletion in each clean-up, outside the statement's time, and in a REST catalog one more
+  load. A restore in place, or the deletion of the ledger's newest row, needs a new claim. Not timed.
+- **Test of receipts:** `DivergedCatalogTest`.

@@ -12,3 +12,7 @@
 - **Cost:** Other statements on a catalog of the type `iceberg`, and other writers of a SQLite catalog, wait for all drops. In a REST
   catalog, one more load of each table.
 - **Test:** `ConcurrentStatementTest.dropOfASchema*`, `FileOwnershipTest.dropOfASchema*`. `RestKnownIssuesTest` has the expected failure.
+- **Atomic in `catalog-log`:** No new kind of entry was needed. An entry that changes nothing announces all drops in its outcome, and every writer
+  appends the remaining ones before its own. Earlier releases read it as an empty change, and a write of theirs ends the batch as before. Readers can
+  see a part of the drops until the next write. It costs one more entry for each dropped schema. `SchemaRemovalTest` replaces the intermittent
+  expected failure: it cuts the log after the first drop, instead of racing two threads.

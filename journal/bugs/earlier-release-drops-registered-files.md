@@ -10,3 +10,8 @@
 - **Cost:** Other engines and 0.4.0 refuse to expire the snapshots of such a table. Tables that 0.4.0 has registered, and those whose REST
   server refuses the copy, lack the property.
 - **Test:** `ChangedCatalogTest.aProgramThatReadsNoListsDeletesNoFileOfARegisteredTable`.
+- **Tables that 0.4.0 has registered:** This stays open. The loss takes a registration by 0.4.0 and a `DROP` by 0.3.0, which reads only the table's
+  own metadata. No code of this release need run between the two, so none can prevent it. Once this release runs, it could mark such tables, but only
+  by committing to each without a statement, into the source's directory or, in a REST catalog, by a drop and a second registration. That was not
+  built; the upgrade step makes the operator decide. `ChangedCatalogTest.aProgramThatReadsNoListsDeletesNoFileOfAnEarlierRegistration` is expected to
+  fail.

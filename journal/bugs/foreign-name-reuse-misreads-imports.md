@@ -27,3 +27,5 @@
   `readsAnUndatedFileAfterBobbinReusedANameBeforeTheFirstImport` fails without `recordUnmappedReuse`.
   `readsAnUndatedFileWithoutMetricsAfterAReuse` shows the refusal, and is expected to fail.
 - **Later:** The metadata log is searched, and the expected failure passes. See [written-types-and-names](../written-types-and-names.md).
+- **What stays refused:** Where two schemas fit all the remaining evidence, either can be the right one, so only a refusal is safe.
+  `readsTheUndatedFilesOfARevertedSecondReuse` is expected to fail.

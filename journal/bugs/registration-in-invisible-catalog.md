@@ -17,3 +17,6 @@
   copy would then also block the original's erasures. A marker in the table's directory, written at the first read of a foreign table, is cheaper.
 - **Last change:** Any commit of the other catalog now [keeps the files](../claim-identity.md). For a registration without one, the claim declares sole ownership.
 - **Still open:** That declaration does not prevent the loss, so the known issue and its expected failure are back. The collector also skipped the cluster's own Hive Metastore and Glue catalogs, and now lists them.
+- **The argument, checked again:** Two traces of a reader were considered. Access times are off or daily on most mounts, S3 has none, and a
+  registration need not read during the retention. A lease that readers renew needs their cooperation, which other engines lack. Making deletion
+  opt-in changes nothing, since the claim is that opt-in. The argument holds.

@@ -5,5 +5,6 @@
 - **Cause:** The commit compared only rows, and the field IDs of its own files.
 - **Fix:** A replacement that reads its table conflicts with any change of the schema since it read it.
 - **Failed attempts:** None.
-- **Cost:** `CREATE OR REPLACE TABLE t (LIKE t)` is not covered, since the connector does not learn that it has read the definition.
+- **LIKE:** `CREATE OR REPLACE TABLE t (LIKE t)` had the same bug. The planner now counts it as a read of `t` (`ReplacementConflictTest`).
+- **Cost:** That statement also conflicts with a concurrent change of the rows.
 - **Test:** `TableChangeTest.aReplacementThatReadsItsTableConflictsWithANewColumn`.

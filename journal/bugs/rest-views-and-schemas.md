@@ -43,3 +43,5 @@
   a timeout would be a guess.
 - **Cost:** A lost request, or a failover between the permit and the request, used to be repeated, and now ends as unknown.
 - **Test:** `UnconditionalRequestTest`.
+- **Tests of what remains:** `aDelayedCreationDoesNotReviveASchemaThatAnotherEngineHasDropped` and `aLostRequestDoesNotBlockItsName` are expected to
+  fail. The second has the inputs of `aDelayedCreationDoesNotReviveADroppedSchema` until the request arrives, so no client passes both.

@@ -28,3 +28,7 @@
   as an ordinary directory. Refusing both would need the option for every warehouse on a local disk, including the first `up`, and users would
   then always pass it.
 - **Test:** `MountTableTest`, `WarehousePathTest`, `SharedStorageTest`, `CreateWarehouseCommandTest`, `LocalWarehousesTest` and `WarehouseMountIT`.
+- **Mount units and autofs:** The check also reads the mount units in `/etc/systemd/system` and the mount points of `/etc/auto.master`
+  (`MountTableTest.findsAMissingMountOfSystemdOrAutofs`). Direct autofs maps are not read. For a mount that only a script makes, no fix exists: the
+  expected failure's input is a directory with one file, as is every ordinary one. The hidden tables stay intact below the mount, and nodes with a
+  configured ID refuse to work without them.

@@ -189,6 +189,7 @@ class ObjectStoreIT {
                 assertThat(storage.listFiles("s3://lake/warehouse/s")).hasSizeLessThan(fileCount);
                 assertThat(storage.listAllFiles("s3://lake/warehouse/.bobbin-garbage")
                                 .keySet())
+                        .filteredOn(file -> !file.contains("/.receipts/") && !file.endsWith(".address"))
                         .hasSize(2)
                         .allMatch(file -> file.endsWith(".tombstone"));
                 texts.add(cluster.query("EXPLAIN ANALYZE SELECT count(o_comment) FROM lake.s.t")

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
+import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
 import dev.bobbin.connectors.iceberg.deletion.ProtectedFiles;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
@@ -14,6 +15,7 @@ import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.io.FileSync;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.StorageErrors;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,9 +41,16 @@ import java.util.stream.Stream;
 /**
  * Copies a catalog as of one moment, without holding up its writers or their deletions. Each round reads the catalog and copies
  * the files that it refers to and that no earlier round has copied. If one was deleted in between, another round follows.
+ *
+ * @param registeredName that of the catalog's directory of garbage records
  */
 public record CatalogBackup(
-        PointerStore store, FileStorage storage, Warehouse warehouse, WarehouseIdentity identity, CatalogCalls calls) {
+        PointerStore store,
+        FileStorage storage,
+        Warehouse warehouse,
+        WarehouseIdentity identity,
+        CatalogCalls calls,
+        String registeredName) {
     private static final int MAX_ROUND_COUNT = 100;
 
     /**
@@ -125,6 +135,16 @@ public record CatalogBackup(
                 result.listRoots().forEach((root, isKnown) -> roots.merge(root, isKnown, Boolean::logicalOr)));
         Optional.ofNullable(warehouse.root()).ifPresent(root -> roots.put(root, true));
         Set<String> problems = new TreeSet<>();
+        try {
+            new GarbageStore(storage, warehouse, registeredName, Duration.ZERO)
+                    .listRoots()
+                    .forEach(root -> roots.put(root, true));
+        } catch (BobbinException e) {
+            if (!StorageErrors.isAccessDenied(e)) {
+                throw e;
+            }
+            problems.add("The backup lacks the lists of protected files of earlier locations: " + e.getMessage());
+        }
         roots.forEach((root, isKnown) -> {
             List<String> lists = new ProtectedFiles(storage, root).listFiles(denied -> {
                 if (isKnown) {

@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates one configured catalog from its keys. */
 record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final String LOG_RECORDS_NAME = "catalog-log";
     private static final String SQLITE_PREFIX = "jdbc:sqlite:";
     private static final List<ConfigKey<String>> JDBC_SECRET_KEYS =
             List.of(IcebergConfig.CATALOG_URI, IcebergConfig.JDBC_PASSWORD);
@@ -71,7 +72,7 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                 new GarbageStore(
                         storage,
                         warehouse,
-                        hasLog ? "catalog-log" : getRegisteredName(),
+                        hasLog ? LOG_RECORDS_NAME : getRegisteredName(),
                         config.getValue(IcebergConfig.GARBAGE_RETENTION)),
                 new StorageClaims(storage, cluster));
         Supplier<Metastore> metastore = switch (type) {
@@ -214,7 +215,8 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                         StorageConfig.createStorage(config),
                         createWarehouse(StorageConfig.getRoot(config), true),
                         identity,
-                        createCalls(List.of()));
+                        createCalls(List.of()),
+                        LOG_RECORDS_NAME);
             case "iceberg-jdbc" -> {
                 CatalogCalls calls = createCalls(JDBC_SECRET_KEYS);
                 FileStorage storage = StorageConfig.createStorage(config);
@@ -223,7 +225,8 @@ record CatalogSettings(CatalogConfig config, MountChecks mountChecks) {
                         storage,
                         createWarehouse(findRoot(), false),
                         identity,
-                        calls);
+                        calls,
+                        getRegisteredName());
             }
             default -> throw config.createError(CatalogConfig.TYPE, "iceberg or iceberg-jdbc for a backup");
         };

@@ -55,7 +55,7 @@ record DeletionPlanner(FileStorage storage, Consumer<String> claimCheck) {
             case DROP_VIEW ->
                 MetadataFiles.readIfValid(() -> ViewMetadataParser.read(getIo(), record.metadataLocation()))
                         .map(view -> planView(view, requireNonNull(record.metadataLocation())))
-                        .orElse(DeletionPlan.EMPTY);
+                        .orElseGet(() -> planMissingTable(record));
             case EXPIRE_SNAPSHOTS -> DeletionPlan.ofFiles(Set.copyOf(record.files()), Map.of());
             case REMOVE_ORPHAN_FILES -> planOrphans(record);
             case UNDROP_TABLE, DROP_INTENT, IMPORT_FILES -> DeletionPlan.EMPTY;

@@ -142,7 +142,7 @@ public record DroppedTables(GarbageRecorder garbage) {
                 .orElseThrow(() -> createMissingError(entry.header().name()));
     }
 
-    private static boolean hasAllFiles(TableMetadata table, FileIO io) {
+    static boolean hasAllFiles(TableMetadata table, FileIO io) {
         return MetadataFiles.readIfValid(() -> TableFiles.list(table, io, false))
                 .filter(files -> !ParallelLoader.loadAll(
                                 List.copyOf(files.contentFiles()),

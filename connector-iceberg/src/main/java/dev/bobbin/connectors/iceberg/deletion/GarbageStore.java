@@ -85,7 +85,7 @@ public final class GarbageStore {
             return deniedLinks.stream()
                     .findFirst()
                     .map(
-                            "the access to list the earlier location that %s names is denied. Grant it or, if it has no garbage and no protected files, claim the catalog again"
+                            "the earlier location that %s names cannot be listed. Restore the access or, if it has no garbage and no protected files, claim the catalog again"
                                     ::formatted);
         }
 
@@ -357,8 +357,12 @@ public final class GarbageStore {
         }
     }
 
-    /** Returns the catalog's location, and the earlier ones that the links among {@code files} name. */
-    Stream<String> streamRoots(Set<String> files) {
+    /** Returns the catalog's location, and the earlier ones that it links. */
+    public List<String> listRoots() {
+        return streamRoots(listFiles().keySet()).toList();
+    }
+
+    private Stream<String> streamRoots(Set<String> files) {
         return Stream.concat(
                 Stream.ofNullable(warehouse.root()),
                 files.stream()

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
@@ -42,6 +43,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -300,7 +302,9 @@ public final class IcebergCollector implements GarbageCollector {
         ImportConflicts conflicts = new ImportConflicts(files);
         findRecordingCatalog(conflicts).ifPresent(catalog -> {
             catalog.recorder.recordImport(key, table, directory, files);
-            conflicts.selectStores(catalog.store, catalog.listOtherStores()).forEach(conflicts::excludeDeletions);
+            conflicts.selectStores(catalog.store, catalog.listOtherStores()).forEach(selected -> {
+                var _ = conflicts.excludeDeletions(selected);
+            });
         });
     }
 
@@ -319,16 +323,36 @@ public final class IcebergCollector implements GarbageCollector {
     public void protectRegisteredFiles(String key, Update.RegisterTable registration) {
         recorder.protectFiles(key, registration.metadataLocation());
         FileIO io = new StorageFileIo(storage);
-        ImportConflicts conflicts = new ImportConflicts(
-                List.copyOf(TableFiles.list(MetadataFiles.readMetadata(io, registration.metadataLocation()), io, true)
-                        .getNormalizedLocations()));
-        conflicts.selectStores(store, listOtherStores()).forEach(conflicts::excludeDeletions);
-        // A deletion that has ended has removed the table's last metadata file.
-        if (!store.hasFile(registration.originalLocation())) {
+        TableMetadata table = MetadataFiles.readMetadata(io, registration.metadataLocation());
+        ImportConflicts conflicts =
+                new ImportConflicts(List.copyOf(TableFiles.list(table, io, true).getNormalizedLocations()));
+        List<GarbageStore> stores = conflicts.selectStores(store, listOtherStores());
+        boolean hasGarbage = false;
+        for (GarbageStore selected : stores) {
+            hasGarbage |= conflicts.excludeDeletions(selected);
+        }
+        // A drop's deletion that has ended has removed the last metadata file, and an expiry's the manifest list. An
+        // expiry that has ended
+        // in part still has records.
+        Snapshot snapshot = table.currentSnapshot();
+        if (!store.hasFile(registration.originalLocation())
+                || (snapshot != null
+                        && snapshot.manifestListLocation() != null
+                        && !store.hasFile(snapshot.manifestListLocation()))
+                || (snapshot != null && hasGarbage && !DroppedTables.hasAllFiles(selectCurrentSnapshot(table), io))) {
             throw new BobbinException(
                     StandardErrorCode.TRANSACTION_CONFLICT,
-                    registration.originalLocation() + " was deleted during the statement");
+                    "Files of %s were deleted during the statement".formatted(registration.originalLocation()));
         }
+    }
+
+    private static TableMetadata selectCurrentSnapshot(TableMetadata table) {
+        return TableMetadata.buildFrom(FutureTimes.shiftToPresent(table))
+                .removeSnapshots(table.snapshots().stream()
+                        .map(Snapshot::snapshotId)
+                        .filter(id -> id != table.currentSnapshot().snapshotId())
+                        .toList())
+                .build();
     }
 
     public void releaseImportedFiles(String key, List<String> files) {
@@ -341,7 +365,7 @@ public final class IcebergCollector implements GarbageCollector {
         links.markDirectory();
         for (String link : store.listRecords().deniedLinks()) {
             LOG.warn(
-                    "Catalog {} forgets its earlier directory {}, since the access to list it is denied",
+                    "Catalog {} forgets its earlier directory {}, which cannot be listed",
                     calls.catalog(),
                     store.readText(link));
             storage.deleteFiles(List.of(link));
@@ -611,9 +635,7 @@ public final class IcebergCollector implements GarbageCollector {
             }
             // A table that was unregistered before the listing of its catalog has protected its files by now.
             for (IcebergCollector catalog : Iterables.concat(List.of(this), others)) {
-                catalog.store
-                        .streamRoots(catalog.store.listFiles().keySet())
-                        .forEach(root -> references.addProtectedFiles(catalog.storage, root));
+                catalog.store.listRoots().forEach(root -> references.addProtectedFiles(catalog.storage, root));
             }
             UnknownVersions versions = new UnknownVersions(
                     storage,

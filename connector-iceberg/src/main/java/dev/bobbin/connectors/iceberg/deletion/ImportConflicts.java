@@ -40,16 +40,16 @@ final class ImportConflicts {
         return directories.stream().anyMatch(directory -> realLocations.overlaps(other, directory));
     }
 
-    /** Cancels the passes that may have missed the statement's record or lists, and throws if a deletion has begun. */
-    void excludeDeletions(GarbageStore store) {
+    /** Cancels the passes that may have missed the statement's record or lists, and throws if a deletion has begun. Returns whether the store has garbage in the directories of the files. */
+    boolean excludeDeletions(GarbageStore store) {
         try {
             if (listCandidates(store).isEmpty()) {
-                return;
+                return false;
             }
         } catch (BobbinException e) {
             // A cluster that may not list the records deletes none of their files.
             if (StorageErrors.isAccessDenied(e)) {
-                return;
+                return false;
             }
             throw e;
         }
@@ -67,6 +67,7 @@ final class ImportConflicts {
                         "The source's files are garbage, whose deletion has begun");
             }
         }
+        return true;
     }
 
     private List<GarbageStore.Entry> listCandidates(GarbageStore store) {

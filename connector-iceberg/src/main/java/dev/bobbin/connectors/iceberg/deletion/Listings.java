@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.deletion;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.StorageErrors;
 import java.time.Instant;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,7 +22,7 @@ public final class Listings {
         try {
             return storage.listAllFiles(directory);
         } catch (BobbinException e) {
-            if (!CatalogCalls.isPermanent(e)) {
+            if (!CatalogCalls.isPermanent(e) && !StorageErrors.isBucketMissing(e)) {
                 throw e;
             }
             onDenial.accept(directory);

@@ -251,6 +251,22 @@ class CatalogBackupTest {
                 .anyMatch(file -> file.toString().contains("/.protected/"));
     }
 
+    /** No table names the earlier location, or is below it. */
+    @Test
+    void copiesTheListsOfALinkedLocation(@TempDir Path earlier) throws Exception {
+        assumeTrue(type.equals("iceberg-jdbc"), "A directory catalog has no database");
+        Files.writeString(
+                Files.createDirectories(earlier.resolve(".bobbin-garbage/.protected/key"))
+                        .resolve("list.json"),
+                "[]");
+        var _ = IcebergConnector.linkEarlierRecords(
+                Lakehouse.toConfiguration(properties), "lake", List.of(earlier.toString()), _ -> true);
+
+        var _ = copyWhile();
+
+        assertThat(Lakehouse.listFiles(target, "list.json")).hasSize(1);
+    }
+
     @Test
     void reportsListsThatItMayNotList() throws Exception {
         lake.execute(lake.prepareCall("unregister_table", "t", Map.of()));
@@ -262,12 +278,16 @@ class CatalogBackupTest {
             return method.invoke(backup.storage(), arguments);
         });
 
-        assertThat(new CatalogBackup(backup.store(), storage, backup.warehouse(), backup.identity(), backup.calls())
+        assertThat(new CatalogBackup(
+                                backup.store(),
+                                storage,
+                                backup.warehouse(),
+                                backup.identity(),
+                                backup.calls(),
+                                backup.registeredName())
                         .copyTo(target)
                         .problems())
-                .singleElement()
-                .asString()
-                .contains(warehouse + "/.bobbin-garbage/.protected");
+                .anyMatch(problem -> problem.contains(warehouse + "/.bobbin-garbage/.protected"));
     }
 
     @Test
@@ -323,7 +343,13 @@ class CatalogBackupTest {
             }
             return checkpoint;
         });
-        return new CatalogBackup(store, backup.storage(), backup.warehouse(), backup.identity(), backup.calls())
+        return new CatalogBackup(
+                        store,
+                        backup.storage(),
+                        backup.warehouse(),
+                        backup.identity(),
+                        backup.calls(),
+                        backup.registeredName())
                 .copyTo(target);
     }
 

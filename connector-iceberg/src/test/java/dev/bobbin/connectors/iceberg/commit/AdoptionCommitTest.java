@@ -36,6 +36,7 @@ import org.apache.iceberg.mapping.NameMappingParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The warehouse is claimed and garbage has no retention, so every statement is followed by the deletions that it allows. */
@@ -126,6 +127,24 @@ class AdoptionCommitTest extends CatalogFixture {
 
         first.execute(first.prepareCall("register_table", "v", arguments));
         assertRows("v", 0, 4);
+    }
+
+    /** @param isPartial whether only the first record of a large expiry has been collected */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegistrationConflictsWithAnEndedDeletionOfItsSnapshot(boolean isPartial) throws IOException {
+        Write registration = first.prepareCall(
+                "register_table", "u", Map.of("table_location", getMetadata("t").location()));
+        Path file = Lakehouse.listFiles(warehouse, ".parquet").getFirst();
+        first.execute(first.prepareDelete("t", Expression.TRUE));
+        first.commit(prepareFullExpiry("t"), Lakehouse.LEADER);
+        if (isPartial) {
+            Files.delete(file);
+        } else {
+            first.collectGarbage();
+        }
+
+        assertRejected(() -> first.execute(registration), StandardErrorCode.TRANSACTION_CONFLICT);
     }
 
     @Test

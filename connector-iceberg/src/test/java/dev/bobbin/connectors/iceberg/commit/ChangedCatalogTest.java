@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 
 /** Protected files and garbage records outlast a change of the catalog's configuration, and of its release. */
 @ParameterizedClass
@@ -189,12 +190,17 @@ class ChangedCatalogTest extends CatalogFixture {
         assertRows("t", 0, 4);
     }
 
-    @Test
-    void aDeniedEarlierLocationStopsOnlyDeletionsUntilAClaim() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRetiredLocationStopsOnlyDeletionsUntilAClaim(boolean isDenied) throws IOException {
         Path records = Files.createDirectories(warehouse.resolve(".bobbin-garbage/lake"));
         Files.writeString(records.resolve("1.link"), root + "/retired/.bobbin-garbage/lake");
-        Lakehouse node =
-                connectWithFailures("listAllFiles.*/retired/.*", "list", new AccessDeniedException("directory"));
+        Lakehouse node = connectWithFailures(
+                "listAllFiles.*/retired/.*",
+                "list",
+                isDenied
+                        ? new AccessDeniedException("directory")
+                        : new IOException(NoSuchBucketException.builder().build()));
 
         node.execute(node.prepareDrop("t"));
 

@@ -135,6 +135,20 @@ class IncompleteEvidenceTest extends CatalogFixture {
     }
 
     @Test
+    void aPurgeFailsIfTheMetadataFileOfADroppedViewIsInvalid() throws IOException {
+        List<Path> earlier = Lakehouse.listFiles(warehouse, ".metadata.json");
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+        first.commit(Write.of(first.catalog().beginDropView(Lakehouse.createKey(), "s", "v")), LEADER);
+        Path metadataFile = Lakehouse.listFiles(warehouse, ".metadata.json").stream()
+                .filter(file -> !earlier.contains(file))
+                .findAny()
+                .orElseThrow();
+        Files.writeString(metadataFile, "{");
+
+        assertThatThrownBy(() -> first.purgeGarbage("v")).hasMessageContaining(metadataFile + " is invalid");
+    }
+
+    @Test
     void keepsExpiredFilesOnceTheirTableForbidsDeletion() throws IOException {
         properties.put("iceberg.allowed-extra-properties", "gc.enabled");
         Lakehouse node = Lakehouse.connect(properties);

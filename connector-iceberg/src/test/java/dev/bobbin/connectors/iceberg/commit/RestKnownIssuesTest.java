@@ -3,8 +3,10 @@ package dev.bobbin.connectors.iceberg.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
@@ -12,10 +14,14 @@ import dev.bobbin.spi.write.TableAlteration;
 import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.eclipse.jetty.http.HttpStatus;
 import org.junit.jupiter.api.Test;
@@ -84,6 +90,18 @@ class RestKnownIssuesTest extends CatalogFixture {
         first.execute(first.prepareDrop("u"));
 
         assertThat(status).isNotDone();
+    }
+
+    @Test
+    @ExpectedFailure("clock-error-blocks-table-writes")
+    void writesATableWhoseLastCommitIsInTheFuture() throws IOException {
+        TableMetadata metadata = getMetadata("t");
+        Files.writeString(
+                Path.of(IcebergLocations.normalize(metadata.metadataFileLocation())),
+                TableMetadataParser.toJson(FutureTimes.shiftTimes(metadata, TimeUnit.HOURS.toMillis(2))));
+
+        assertThat(second.commit(second.prepareInsert("t", createRows(4, 5)), Lakehouse.LEADER))
+                .isInstanceOf(CommitResult.Committed.class);
     }
 
     @Test
