@@ -22,7 +22,7 @@ public final class CoordinatorConfig {
     public static final ConfigKey<Duration> DETACHED_RESULT_RETENTION = ConfigKey.ofDuration(
             "query.detached-result-retention",
             "24h",
-            "A detached query and its pages stay at least this long after its end and after the last request.");
+            "A detached query and its pages stay this long after its end and after the last request. A shortage frees them earlier only if they were read to the end.");
     public static final ConfigKey<Duration> RESUME_RETENTION = ConfigKey.ofDuration(
             "query.resume-retention",
             "12h",

@@ -1,0 +1,29 @@
+# The pages of the manual contradicted each other
+
+- **Found by:** An independent reader who listed the promises of release 0.4.0, and found 26 contradictions.
+- **Cause:** A change updated the page of its feature, and not the summaries in other pages or the promises.
+- **Fix:** Each is settled by what the code does, or by a fix of the code. This was read in the code; only the fixes have tests.
+
+| Topic | Decision |
+|---|---|
+| Protected files after a restore | The backup has their lists. Fixed in the code |
+| Pages that a client has read past; detached pages "at least" 24 hours | The early release is gone from the code. A shortage frees a detached result only after it was read to the end |
+| An Iceberg file that is overwritten with the same size | The cache checks the ETag. Fixed in the code |
+| A copy of the database and the claim; a changed coordinator and the claim | The changelog was too wide in both cases |
+| Rows of both runs of a moved read | The first run has delivered no row; the error's remedy was wrong |
+| A query fails alone; every wait has a deadline; a failed REST `RENAME` has no effect | The promises stand, and now say that the known issues are the bugs that break them |
+| An export is one atomic step | That step is `_SUCCESS` |
+| Polls while the store is down | A read's first page can wait |
+| When a checkpoint is freed | At a tenth of free space; other consumed stages at a quarter |
+| Emptying a drained cluster | It loses checkpoints |
+| Errors after delivered pages | P5 lists all of them |
+| Idle results at a quota; the client timeout and failovers | P3 has both cases |
+| A write commits while no gateway runs | Only a detached one |
+| Retries after exhausted memory; the error of exhausted retries | The changelog and the PostgreSQL page were wrong: the error is `TASK_RETRIES_EXHAUSTED` |
+| Queries that fill the spool | They delay others for 30 s, and then one fails |
+| Every request is authenticated | Except a segment's; ended credentials have limited rights |
+| Where to change the access rules | On every coordinator, and impersonation rules on every gateway |
+| Every stored version is read | That holds for the listed formats. The origin records and unfinished expiries of 0.3.0 are not among them, and have an upgrade step |
+| What a search covers | The whole SQL once a cluster's report has arrived |
+| A single gateway on Kubernetes refuses connections | The gateway's page now requires two there |
+| `ANALYZE`; writable `files` catalogs; a `FULL JOIN` with a random condition | All exist. The refusal of the last ended in 0.3.0 |
