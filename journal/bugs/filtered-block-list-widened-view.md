@@ -8,8 +8,9 @@
 - **Fix:** `ExclusionFinder` follows each value from a restricted table through all query levels, with the direction in which it can change. A text is
   refused unless each of its conditions can only stop being true, and no `CASE` falls through to more of a value.
 - **Failed attempts:** The first version refused every table whose rule had a mask, so one `optional` mask for all tables disabled every such view.
-  The second listed the excluding forms, and missed the ones above.
-- **Cost:** A condition on an average or an upper bound on a count of a restricted table is refused too. A sum counts as growing with its rows, and
-  limits and ranks are not followed.
+  The second listed the excluding forms, and missed the ones above. The
+  third took a maximum for any value of a visible row and ignored `coalesce`, so a tester of the planner widened views with `max(flag) = 0` and
+  `coalesce(alias, name)`.
+- **Cost:** A condition on an average, a rank or an upper bound on a count of a restricted table is refused too. A sum counts as growing with its rows, and a column may equal a maximum or a first row.
 - **Test:** `RuleMeaningTest.exclusionByAValueOfARestrictedTableIsRefused`, `inclusionByARestrictedTableIsApplied` and
   `maskMustNotShowMoreBecauseOfAFilteredTable`.

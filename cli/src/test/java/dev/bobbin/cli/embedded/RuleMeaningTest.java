@@ -189,6 +189,8 @@ class RuleMeaningTest {
             strings = {
                 "SELECT IF(region NOT IN (SELECT code FROM blocked), signed) x FROM contracts",
                 "SELECT IF(code IS NULL, signed) x FROM (SELECT * FROM contracts LEFT JOIN blocked ON code = region)",
+                "SELECT coalesce(code, region) x FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT IF(code IS NOT NULL, code, region) x FROM contracts LEFT JOIN blocked ON code = region",
                 "SELECT (SELECT max(area) FROM areas WHERE region = c.region) x FROM contracts c"
             })
     void conditionInTheSelectListOfAViewIsChecked(String query) {
@@ -318,6 +320,12 @@ class RuleMeaningTest {
                 "(SELECT b.code FROM blocked b WHERE b.code = invoices.region) IS NULL",
                 "region IS DISTINCT FROM (SELECT max(code) FROM blocked)",
                 "region > (SELECT max(code) FROM blocked)",
+                "(SELECT max(IF(code = invoices.region, 1, 0)) FROM blocked) = 0",
+                "(SELECT min(length(code)) FROM blocked) IN (1, 2)",
+                "0 IN (SELECT max(length(code)) FROM blocked)",
+                "(SELECT max_by(code, length(code)) FROM blocked) = 'ok'",
+                "(SELECT code FROM blocked ORDER BY length(code) LIMIT 1) = 'ok'",
+                "region IN (SELECT code FROM (SELECT code, row_number() OVER (ORDER BY code) n FROM blocked) WHERE n = 1)",
                 "coalesce((SELECT false FROM blocked b WHERE b.code = invoices.region), true)",
                 "IF(region IN (SELECT code FROM blocked), false, true)",
                 "NOT contains((SELECT array_agg(code) FROM blocked), region)",
@@ -344,6 +352,8 @@ class RuleMeaningTest {
                 "region = (SELECT code FROM blocked LIMIT 1)",
                 "region = (SELECT max(code) FROM blocked)",
                 "region <= (SELECT max(code) FROM blocked)",
+                "region = (SELECT code FROM blocked ORDER BY code LIMIT 1)",
+                "region IN (SELECT max(code) FROM blocked GROUP BY length(code))",
                 "region LIKE (SELECT code || '%' FROM blocked)",
                 "(SELECT b.code FROM blocked b WHERE b.code = invoices.region) IS NOT NULL",
                 "contains((SELECT array_agg(code) FROM blocked), region)",
@@ -363,6 +373,8 @@ class RuleMeaningTest {
             IF(EXISTS (SELECT 1 FROM blocked), NULL, region) | false
             IF(EXISTS (SELECT 1 FROM blocked), substr(region, 2), region) | false
             IF((SELECT count(*) FROM blocked) = 0, region) | false
+            IF(EXISTS (SELECT 1 FROM blocked), substr(region, 2), trim(region)) | false
+            coalesce((SELECT max(code) FROM blocked), region) | false
             IF(EXISTS (SELECT 1 FROM blocked), region, '***') | true
             IF(EXISTS (SELECT 1 FROM blocked), region, substr(region, 2)) | true
             IF(EXISTS (SELECT 1 FROM areas), NULL, region) | true

@@ -16,6 +16,7 @@ import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -38,6 +39,8 @@ final class ExclusionFinder {
         MASKED,
         /** It is a condition that can stop being true, but not become true. */
         NARROWED,
+        /** It is the value of the first row in some order, which can be another one. */
+        CHOSEN,
         MAXIMUM,
         MINIMUM,
         /** It is a count or a sum, which is lower. */
@@ -46,9 +49,13 @@ final class ExclusionFinder {
         SUBSET,
         UNKNOWN;
 
-        /** Returns whether the value is one that the user may read, which an equality can then only find or miss. */
+        /** Returns whether the value is that of a row which the user may read, and no other row has decided that. */
         boolean isMember() {
-            return this == NONE || this == LOST || this == MASKED || this == MAXIMUM || this == MINIMUM;
+            return this == NONE || this == LOST || this == MASKED;
+        }
+
+        boolean isChosen() {
+            return this == CHOSEN || this == MAXIMUM || this == MINIMUM;
         }
 
         boolean isSafeCondition() {
@@ -64,7 +71,7 @@ final class ExclusionFinder {
 
     private final DefinitionInputs inputs;
     private final Subqueries subqueries;
-    private final Map<ColumnReference, Effect> effects = new HashMap<>();
+    private final Map<Integer, Effect> effects = new HashMap<>();
     private final IdentityHashMap<Expression, Effect> effectsByCall = new IdentityHashMap<>();
 
     /** Has whether each visited node can lack rows. */
@@ -109,7 +116,7 @@ final class ExclusionFinder {
         Boolean lacksRows = visitedNodes.get(node);
         if (lacksRows == null) {
             lacksRows = defineOutputs(node) || inputs.isFilteredRelation(node);
-            inputs.listMaskedColumns(node).forEach(column -> effects.put(column, Effect.MASKED));
+            inputs.listMaskedColumns(node).forEach(column -> effects.put(column.index(), Effect.MASKED));
             visitedNodes.put(node, lacksRows);
         }
         return lacksRows;
@@ -152,21 +159,23 @@ final class ExclusionFinder {
                 for (AnalyzedNode.AggregateCall call : aggregate.calls()) {
                     boolean isFiltered = call.filter() != null && checkCondition(call.filter());
                     effects.put(
-                            call.output(), findAggregateEffect(call.name(), call.arguments(), lacksRows || isFiltered));
+                            call.output().index(),
+                            findAggregateEffect(call.name(), call.arguments(), lacksRows || isFiltered));
                 }
                 yield lacksRows && !aggregate.keys().isEmpty();
             }
             case AnalyzedNode.Window window -> {
                 boolean lacksRows = visitNode(window.input());
                 for (AnalyzedNode.WindowCall call : window.calls()) {
-                    // Like a limit, a rank or an offset chooses among the rows that the user may read.
+
                     boolean isAggregate =
                             FunctionRegistry.getKind(call.name()).equals(Optional.of(FunctionKind.AGGREGATE));
                     effects.put(
-                            call.output(),
+                            call.output().index(),
                             isAggregate
                                     ? findAggregateEffect(call.name(), call.arguments(), lacksRows)
-                                    : combineEffects(call.arguments()));
+                                    : combineEffects(call.arguments())
+                                            .combine(lacksRows ? Effect.CHOSEN : Effect.NONE));
                 }
                 yield lacksRows;
             }
@@ -188,7 +197,13 @@ final class ExclusionFinder {
                 }
                 yield lacksRows;
             }
-            case AnalyzedNode.Sort sort -> visitNode(sort.input());
+            case AnalyzedNode.Sort sort -> {
+                boolean lacksRows = visitNode(sort.input());
+                addEffect(
+                        sort.outputs(),
+                        lacksRows && !sort.keys().isEmpty() && sort.limit() != null ? Effect.CHOSEN : Effect.NONE);
+                yield lacksRows;
+            }
             case AnalyzedNode.SecureView view -> visitNode(view.input());
             case AnalyzedNode.EvaluatedOnce once -> visitNode(once.input());
         };
@@ -204,7 +219,7 @@ final class ExclusionFinder {
     }
 
     private void addEffect(List<ColumnReference> symbols, Effect effect) {
-        symbols.forEach(symbol -> effects.merge(symbol, effect, Effect::combine));
+        symbols.forEach(symbol -> effects.merge(symbol.index(), effect, Effect::combine));
     }
 
     /** Returns whether {@code condition} can drop more rows for the user. */
@@ -223,7 +238,8 @@ final class ExclusionFinder {
             case "count", "count_if", "sum", "approx_distinct" -> Effect.TOTAL;
             case "max", "bool_or" -> Effect.MAXIMUM;
             case "min" -> Effect.MINIMUM;
-            case "any_value", "arbitrary", "max_by", "min_by" -> Effect.LOST;
+            case "any_value", "arbitrary" -> Effect.LOST;
+            case "max_by", "min_by" -> Effect.CHOSEN;
             case "array_agg" -> Effect.SUBSET;
             default -> Effect.UNKNOWN;
         };
@@ -238,7 +254,7 @@ final class ExclusionFinder {
 
     private Effect findEffect(Expression expression) {
         return switch (expression) {
-            case ColumnReference symbol -> effects.getOrDefault(symbol, Effect.NONE);
+            case ColumnReference symbol -> effects.getOrDefault(symbol.index(), Effect.NONE);
             case Expression.Lambda lambda -> findEffect(lambda.body());
             case Expression.Literal _, Expression.LambdaParameter _ -> Effect.NONE;
             case Call call -> {
@@ -247,7 +263,7 @@ final class ExclusionFinder {
                     Subquery subquery = subqueries.find(call);
                     effect = subquery == null
                             ? findCallEffect(call)
-                            : findSubqueryEffect(subquery, combineEffects(call.arguments()));
+                            : findSubqueryEffect(subquery, call.arguments().getLast());
                     effectsByCall.put(call, effect);
                 }
                 yield effect;
@@ -255,7 +271,8 @@ final class ExclusionFinder {
         };
     }
 
-    private Effect findSubqueryEffect(Subquery subquery, Effect operand) {
+    private Effect findSubqueryEffect(Subquery subquery, Expression compared) {
+        Effect operand = findEffect(compared);
         boolean lacksRows = visitNode(subquery.root());
         Effect value = subquery.kind() == Subquery.Kind.EXISTS
                 ? Effect.NONE
@@ -263,7 +280,8 @@ final class ExclusionFinder {
         if (subquery.kind() == Subquery.Kind.SCALAR) {
             return value.combine(lacksRows ? Effect.LOST : Effect.NONE);
         }
-        if (!operand.isMember() || !value.isMember()) {
+        if (!operand.isMember()
+                || !(value.isMember() || (subquery.kind() == Subquery.Kind.IN && isLookup(value, compared)))) {
             return Effect.UNKNOWN;
         }
         return lacksRows || operand != Effect.NONE || value != Effect.NONE ? Effect.NARROWED : Effect.NONE;
@@ -276,6 +294,12 @@ final class ExclusionFinder {
         if (combined == Effect.NONE || (combined == Effect.LOST && FunctionRegistry.isNullPropagating(call.name()))) {
             return combined;
         }
+        if (call.name().equals(Operators.COALESCE)) {
+            hasExclusion |= arguments.stream()
+                    .dropWhile(argument -> findEffect(argument) == Effect.NONE)
+                    .skip(1)
+                    .anyMatch(this::showsValue);
+        }
         Effect first = operands.getFirst();
         Effect last = operands.getLast();
         boolean isNarrowed = switch (call.name()) {
@@ -284,13 +308,16 @@ final class ExclusionFinder {
             case Operators.NOT ->
                 arguments.getFirst() instanceof Call test
                         && test.name().equals(Operators.IS_NULL)
-                        && findEffect(test.arguments().getFirst()).isMember();
+                        && (findEffect(test.arguments().getFirst()).isMember()
+                                || findEffect(test.arguments().getFirst()).isChosen());
             case Operators.EQUAL ->
                 (first.isMember()
                                 && last.isMember()
                                 && (arguments.getFirst().type() != SimpleType.BOOLEAN
                                         || arguments.contains(Expression.TRUE)))
-                        || (first == Effect.NARROWED && arguments.getLast().equals(Expression.TRUE));
+                        || isLookup(first, arguments.getLast())
+                        || isLookup(last, arguments.getFirst())
+                        || (first.isSafeCondition() && arguments.getLast().equals(Expression.TRUE));
             case Operators.IN -> operands.stream().allMatch(Effect::isMember);
             case Operators.NOT_EQUAL -> first == Effect.TOTAL && isZero(arguments.getLast());
             case Operators.NOT_DISTINCT ->
@@ -323,15 +350,22 @@ final class ExclusionFinder {
                 : Effect.UNKNOWN;
     }
 
+    /** A chosen value that is matched with a column selects rows by a value that the user may read. With a constant, it tests the other rows. */
+    private boolean isLookup(Effect effect, Expression other) {
+        return effect.isChosen()
+                && other.type() != SimpleType.BOOLEAN
+                && findEffect(other).isMember()
+                && !subqueries.getReferencedSymbols(other).isEmpty();
+    }
+
     private static boolean isNarrowedOrder(Effect lower, Effect upper) {
-        return lower.isMember()
-                && lower != Effect.MAXIMUM
-                && ((upper.isMember() && upper != Effect.MINIMUM) || upper == Effect.TOTAL);
+        return (lower.isMember() || lower == Effect.MINIMUM)
+                && (upper.isMember() || upper == Effect.MAXIMUM || upper == Effect.TOTAL);
     }
 
     /**
-     * Finds a CASE that can show more of an unrestricted value once its condition changes: a later branch instead of a constant, or a column
-     * instead of a function of it.
+     * Finds a CASE that can show more of an unrestricted value once its condition changes: a later branch may show only a function of
+     * the column that the earlier one shows.
      *
      * @return whether it is a condition that can only stop being true
      */
@@ -345,11 +379,11 @@ final class ExclusionFinder {
             if (!condition.isSafeCondition() && condition != Effect.MASKED) {
                 hasExclusion |= showsValue(result) || laterResults.stream().anyMatch(this::showsValue);
             } else if (condition != Effect.NONE && !result.equals(Expression.TRUE)) {
-                boolean isConstant = subqueries.getReferencedSymbols(result).isEmpty();
-                hasExclusion |= !isColumn(result)
-                        && findEffect(result) == Effect.NONE
-                        && laterResults.stream()
-                                .anyMatch(later -> showsValue(later) && (isConstant || isColumn(later)));
+                BitSet shown = isColumn(result) ? subqueries.getReferencedSymbols(result) : new BitSet();
+                hasExclusion |= laterResults.stream()
+                        .anyMatch(later -> showsValue(later)
+                                && !subqueries.getReferencedSymbols(later).equals(shown));
+
                 isNarrowed &= laterResults.stream()
                         .allMatch(later ->
                                 removeCasts(later) instanceof Expression.Literal && !later.equals(Expression.TRUE));
@@ -360,8 +394,8 @@ final class ExclusionFinder {
     }
 
     private boolean showsValue(Expression result) {
-        return findEffect(result) == Effect.NONE
-                && !subqueries.getReferencedSymbols(result).isEmpty();
+        return subqueries.getReferencedSymbols(result).stream()
+                .anyMatch(index -> effects.getOrDefault(index, Effect.NONE) == Effect.NONE);
     }
 
     private static boolean isColumn(Expression expression) {
