@@ -8,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports the input of one scan. The row count is exact. The byte count is the read size of the splits once the scan has
- * ended, and until then the size that the scan measures, or else the share that corresponds to the row count.
+ * Reports the input of one scan. The row count is exact. The byte count is the size that the scan measures, or else the share of the splits' read
+ * size that corresponds to the row count.
  */
 final class ScanCounter {
     private final TaskEnvironment environment;
@@ -28,6 +28,7 @@ final class ScanCounter {
 
     void addBytes(long sizeBytes) {
         measuredBytes += sizeBytes;
+        reportInput(0, Math.min(totalBytes, measuredBytes));
     }
 
     void addRows(int rowCount) {
@@ -42,7 +43,7 @@ final class ScanCounter {
             @Override
             public @Nullable Batch next() {
                 Batch batch = scan.next();
-                if (batch == null && scannedRowCount > 0) {
+                if (batch == null && scannedRowCount > 0 && measuredBytes == 0) {
                     reportInput(0, totalBytes);
                 }
                 return batch;
@@ -56,7 +57,9 @@ final class ScanCounter {
     }
 
     private void reportInput(int addedRowCount, long scannedBytes) {
-        environment.recordScannedInput(addedRowCount, scannedBytes - reportedBytes);
-        reportedBytes = scannedBytes;
+        // The estimate for the first rows can exceed the first measurement.
+        long addedBytes = Math.max(0, scannedBytes - reportedBytes);
+        environment.recordScannedInput(addedRowCount, addedBytes);
+        reportedBytes += addedBytes;
     }
 }

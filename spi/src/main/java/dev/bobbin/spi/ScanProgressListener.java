@@ -9,7 +9,7 @@ public interface ScanProgressListener {
     /** Reports {@code rowCount} more rows of input, counted before filters. */
     void recordInput(int rowCount);
 
-    /** Precedes {@link #recordInput} with the stored size of its rows, in a scan that measures it. */
+    /** Reports more stored bytes that were read, in a scan that measures them. */
     default void recordBytes(long sizeBytes) {}
 
     /** Precedes the rows of a split whose file can differ between hosts. {@code fingerprint} reads the file, on the calling thread. */

@@ -29,6 +29,7 @@ import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.split.SplitPacks;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.DuckDb;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
@@ -101,6 +102,18 @@ class LargeTableTest {
         assertThat(table.hasExactRowCount()).isTrue();
         assertThat(table.getRowCount()).isEqualTo(40);
         assertThat(openedFiles).allMatch(location -> location.matches(".*(day=(1|7|40)/|_indexes).*"));
+    }
+
+    /** The planning time grows with the footers that the coordinator reads, and reaches its limit at about 100,000. */
+    @Test
+    @ExpectedFailure("first-query-reads-every-footer")
+    void firstQueryOfAnInferredTableIsPlannedFromASampleOfFooters() throws IOException {
+        writePartitions(300);
+
+        Table table = getTable(createIndexedCatalog());
+        assertThat(table.listSplits(table.getColumns(), Expression.TRUE)).isNotEmpty();
+
+        assertThat(openedFiles.size()).isLessThan(300);
     }
 
     @Test

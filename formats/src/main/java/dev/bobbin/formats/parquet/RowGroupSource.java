@@ -15,6 +15,7 @@ import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.formats.parquet.page.ParquetErrors;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ScanFilter;
+import dev.bobbin.spi.ScanProgressListener;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.io.PrefetchQueue;
 import dev.bobbin.spi.scan.ColumnSource;
@@ -45,6 +46,7 @@ public final class RowGroupSource implements ColumnSource {
     private final long[] readerPositions;
     private final int[] variableWidthColumns;
     private final IntPredicate isReadAfterFilters;
+    private final ScanProgressListener progressListener;
     private final PrefetchQueue.SplitFetches fetches = PrefetchQueue.getCurrentSplit();
 
     /** Whether few rows are expected to pass, so that not even the page headers of the other columns are read before one does. */
@@ -61,7 +63,7 @@ public final class RowGroupSource implements ColumnSource {
 
     /** Takes ownership of {@code file}, and closes it with this source. */
     public RowGroupSource(InputFile file, ParquetFooter.RowGroup rowGroup, List<ColumnBinding> bindings) {
-        this(file, rowGroup, bindings, _ -> false, false, Expression.TRUE);
+        this(file, rowGroup, bindings, _ -> false, false, Expression.TRUE, _ -> {});
     }
 
     private RowGroupSource(
@@ -70,7 +72,9 @@ public final class RowGroupSource implements ColumnSource {
             List<ColumnBinding> bindings,
             IntPredicate isReadAfterFilters,
             boolean isKeyLookup,
-            Expression pruningPredicate) {
+            Expression pruningPredicate,
+            ScanProgressListener progressListener) {
+        this.progressListener = progressListener;
         this.isKeyLookup = isKeyLookup;
         this.isReadAfterFilters = isReadAfterFilters;
         this.file = file;
@@ -133,7 +137,13 @@ public final class RowGroupSource implements ColumnSource {
                         && Predicates.findAllowedValues(request.pruningPredicate(), column)
                                 .isPresent());
         RowGroupSource source = new RowGroupSource(
-                fileOpener.get(), rowGroup, bindings, isReadAfterFilters, isKeyLookup, request.pruningPredicate());
+                fileOpener.get(),
+                rowGroup,
+                bindings,
+                isReadAfterFilters,
+                isKeyLookup,
+                request.pruningPredicate(),
+                request.progressListener());
         return new FilteringScan(source, source.layout.hasExcludedRows() ? source.addIndexFilter(request) : request);
     }
 
@@ -282,6 +292,9 @@ public final class RowGroupSource implements ColumnSource {
         if (reader == null) {
             reader = layout.createReader(binding);
             readers[column] = reader;
+            progressListener.recordBytes(layout.listByteRanges(binding).stream()
+                    .mapToLong(InputFile.Range::length)
+                    .sum());
         }
         reader.skip(batchStart - readerPositions[column]);
         readerPositions[column] = batchStart;

@@ -4,8 +4,10 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a column that is read as text has only numbers or dates, whose order as text is not their own. */
 final class LocalNotations {
@@ -49,7 +51,12 @@ final class LocalNotations {
     private static final Pattern PADDED_DATE =
             Pattern.compile("\\d{4}([./])\\d\\d\\1\\d\\d(?: \\d\\d:[\\d:.]++)?|\\d\\d:[\\d:.]++");
 
+    /** The groups are the separator, the time of day and the offset. */
+    private static final Pattern ZONED_TIMESTAMP =
+            Pattern.compile("\\d{4}-\\d\\d-\\d\\d([T ])(\\d\\d:[\\d:.]{2,18})(Z| ?UTC| ?[+-]\\d\\d(?::?\\d\\d)?)");
+
     private enum Cause {
+        OFFSET("timestamps with different offsets or fractional digits"),
         LOCAL_NUMBER("numbers with separators or units, such as decimal commas"),
         LOCAL_DATE("dates or times that are not in the ISO format"),
         MARKER("markers such as n/a among numbers or dates, which nullValues can name"),
@@ -64,6 +71,7 @@ final class LocalNotations {
 
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
     private final Set<String> units = new HashSet<>();
+    private @Nullable String timestampFormat;
     private long valueCount;
     private boolean hasOrdinaryText;
 
@@ -85,7 +93,16 @@ final class LocalNotations {
             return;
         }
         NumberText number = NumberText.parse(text);
-        if (number != null && number.notation() != NumberText.Notation.NON_FINITE) {
+        Matcher zoned = ZONED_TIMESTAMP.matcher(text);
+        if (zoned.matches()) {
+            valueCount++;
+            // Only a letter sorts after the digits and the point of a longer time.
+            addTimestampFormat(zoned.group(1)
+                    + (zoned.group(3).endsWith("Z") || zoned.group(3).equals("UTC")
+                            ? zoned.group(2).length()
+                            : "")
+                    + zoned.group(3));
+        } else if (number != null && number.notation() != NumberText.Notation.NON_FINITE) {
             valueCount++;
             hasOrdinaryText = number.isCode();
         } else if (TextValues.isTemporal(text) || PADDED_DATE.matcher(text).matches()) {
@@ -109,6 +126,14 @@ final class LocalNotations {
         }
     }
 
+    private void addTimestampFormat(@Nullable String format) {
+        if (timestampFormat == null) {
+            timestampFormat = format;
+        } else if (format != null && !format.equals(timestampFormat)) {
+            causes.add(Cause.OFFSET);
+        }
+    }
+
     private void addUnits(Set<String> added) {
         if (!hasOrdinaryText) {
             units.addAll(added);
@@ -125,6 +150,7 @@ final class LocalNotations {
         valueCount += other.valueCount;
         hasOrdinaryText |= other.hasOrdinaryText;
         addUnits(other.units);
+        addTimestampFormat(other.timestampFormat);
     }
 
     /** Returns what keeps the column's numbers or dates from being read as such. It names no value, which the user may not be allowed to see. */

@@ -4,6 +4,7 @@ import static dev.bobbin.testing.gateway.RawClient.getId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.testing.ProcessCluster;
+import dev.bobbin.testkit.DuckDb;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ class QueryStatisticsIT {
 
     private static RawClient client;
     private static Path csvFile;
+    private static Path parquetFile;
 
     @BeforeAll
     static void startCluster() throws IOException {
@@ -30,6 +32,11 @@ class QueryStatisticsIT {
         csvFile = Files.writeString(
                 tableDirectory.resolve("notes.csv"),
                 "id,note\n" + ("1," + "x".repeat(100) + "\n").repeat(50_000) + "2,y\n".repeat(950_000));
+        parquetFile = directory.resolve("files/sales/keys/keys.parquet");
+        DuckDb.writeParquet(
+                parquetFile,
+                "SELECT n * 7919 % 100000 AS key, md5(n::varchar) || md5((-n)::varchar) AS note FROM range(100000) t(n)",
+                "ROW_GROUP_SIZE 10240");
         cluster = ProcessCluster.start(
                 directory.resolve("state"),
                 "--workers=1",
@@ -65,6 +72,20 @@ class QueryStatisticsIT {
         JsonNode statistics =
                 fetchStatistics(client.post("SELECT max(note) FROM (SELECT note FROM lake.sales.notes LIMIT 100000)"));
         assertThat(statistics.required("processedBytes").asLong()).isLessThan(Files.size(csvFile));
+    }
+
+    /** Every row group may have the key, and only one has its note. */
+    @Test
+    void countsOnlyTheColumnChunksThatAParquetScanReads() throws IOException {
+        long sizeBytes = Files.size(parquetFile);
+        assertThat(fetchStatistics(client.post("SELECT max(note), sum(key) FROM lake.sales.keys"))
+                        .required("processedBytes")
+                        .asLong())
+                .isBetween(sizeBytes * 99 / 100, sizeBytes);
+        assertThat(fetchStatistics(client.post("SELECT note FROM lake.sales.keys WHERE key = 50000"))
+                        .required("processedBytes")
+                        .asLong())
+                .isBetween(sizeBytes / 20, sizeBytes / 4);
     }
 
     @Test
