@@ -97,14 +97,10 @@ final class PostgresCatalogChanges {
     /** The error is retryable, and the retry takes a new snapshot. */
     void checkNoChange(Connection connection) throws SQLException {
         try (PreparedStatement relations = connection.prepareStatement(CHANGED_RELATIONS);
-                PreparedStatement functions = connection.prepareStatement(CHANGED_FUNCTIONS);
-                Statement settings = connection.createStatement()) {
-            // The estimate of the recursion would make the server compile the query for most of a second.
-            settings.execute("SET LOCAL jit = off");
+                PreparedStatement functions = connection.prepareStatement(CHANGED_FUNCTIONS)) {
             relations.setString(1, lockedIds);
             checkNoRow(relations);
             checkNoRow(functions);
-            settings.execute("SET LOCAL jit TO DEFAULT");
         }
     }
 

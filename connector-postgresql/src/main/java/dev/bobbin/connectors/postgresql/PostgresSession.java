@@ -25,10 +25,11 @@ final class PostgresSession implements AutoCloseable {
     /**
      * None of these takes the snapshot. The idle timeout frees the locks of a node that is paused or cut off. The other settings make the text
      * of values and the order of rows equal on all nodes. The server rounds floating-point values unless {@code extra_float_digits} is positive.
+     * It overestimates recursions and filler rows, and would compile such queries for up to minutes, during which it ignores a cancel.
      */
     private static final String SETTINGS = """
             SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '10min';
-            SET LOCAL synchronize_seqscans = off; SET LOCAL extra_float_digits = 3""";
+            SET LOCAL synchronize_seqscans = off; SET LOCAL extra_float_digits = 3; SET LOCAL jit = off""";
 
     /** Lets the server's statement timeout, which names the cause, expire before the socket's. */
     private static final int SOCKET_MARGIN_MILLIS = 5000;

@@ -40,12 +40,15 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -456,6 +459,17 @@ class PostgresCatalogIT {
             assertThat(executeQuery(runner, "SELECT count(*), sum(n), sum(%s) FROM growing".formatted(length)))
                     .isEqualTo(executeQuery("VALUES (30000, 450015000, 15000000)"));
         }
+    }
+
+    /** The server would compile this scan for minutes, and ignore a cancel meanwhile. */
+    @Test
+    void readsTheMostTextColumnsWithoutCompilingTheQuery() {
+        String columns = IntStream.range(1, 1600)
+                .mapToObj(index -> "current_setting('jit') AS c" + index)
+                .collect(Collectors.joining(", "));
+        executeInPostgres("CREATE VIEW widest AS SELECT current_setting('jit') AS c0, " + columns);
+        assertThat(executeQuery("SELECT c0 FROM widest")).isEqualTo(executeQuery("VALUES 'off'"));
+        assertThat(executeQuery("TABLE widest")).containsExactly(Collections.nCopies(1600, Value.of("off")));
     }
 
     @Test
