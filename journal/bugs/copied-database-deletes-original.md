@@ -57,5 +57,5 @@
   acts, the deleting cluster has exactly the inputs of an ordinary `DROP`. `CopiedDatabaseTest.aCopyWithTheOriginalsDatabaseIdKeepsTheOriginalsFiles`
   gives it those, with the same token, as in a clone, and stays an expected failure.
 - **Cost of receipts:** Two listings, one empty file and one deletion in each clean-up, outside the statement's time, and in a REST catalog one more
-  load. A restore in place, or the deletion of the ledger's newest row, needs a new claim. Not timed.
+  load. A restore in place needs a new claim. Not timed.
 - **Test of receipts:** `DivergedCatalogTest`.

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.deletion;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * as in a clone of a machine, lacks the commits that the original has made since. Either of them that finds a receipt of the other leaves
  * a marker, which stops the collectors of both.
  *
- * <p>With a ledger, a receipt has the commit's key. Otherwise each table's name has a directory, and a receipt has a hash of
+ * <p>With a ledger, a receipt has the commit's key and time. Otherwise each table's name has a directory, and a receipt has a hash of
  * the table's UUID and the sequence number and ID of its last snapshot. Every check lists the receipts before it reads the catalog.
  */
 public final class CommitReceipts {
@@ -57,9 +58,9 @@ public final class CommitReceipts {
     /** Follows the commit of {@code key} in a ledger. */
     public void addReceipt(String key) {
         Set<String> earlier = listReceipts(directory);
-        if (metastore.findOutcome(key).isPresent()) {
-            replaceReceipts(earlier, this::isInLedger, directory + "/" + key);
-        }
+        metastore
+                .findEntryTime(key)
+                .ifPresent(time -> replaceReceipts(earlier, this::fitsLedger, directory + "/" + key + "_" + time));
     }
 
     /** Follows a commit to the table {@code name} without a ledger. Format version 1 has no sequence numbers. */
@@ -96,7 +97,7 @@ public final class CommitReceipts {
 
     /** Lets a copy know of the divergence before its garbage is due. */
     void compareWithLedger() {
-        if (metastore.hasLedger() && !listReceipts(directory).stream().allMatch(this::isInLedger)) {
+        if (metastore.hasLedger() && !listReceipts(directory).stream().allMatch(this::fitsLedger)) {
             markDivergence();
         }
     }
@@ -112,7 +113,7 @@ public final class CommitReceipts {
             String parent = IcebergLocations.getParent(receipt);
             RelationSummary table = relationsByDirectory.get(parent);
             if (parent.equals(directory)
-                    ? !isInLedger(receipt)
+                    ? !fitsLedger(receipt)
                     : table != null
                             && hasUuid(receipt, table.uuid())
                             && parseSequenceNumber(receipt) > table.lastSequenceNumber()) {
@@ -135,9 +136,15 @@ public final class CommitReceipts {
         new StorageFileIo(storage).createEmptyFileIfMissing(directory + "/" + DIVERGENCE_MARKER);
     }
 
-    /** No ledger has the marker's name. */
-    private boolean isInLedger(String receipt) {
-        return metastore.findOutcome(IcebergLocations.getFileName(receipt)).isPresent();
+    /** An operator deletes the oldest entries first, whereas a copy lacks the newest. It returns false for the marker. */
+    private boolean fitsLedger(String receipt) {
+        List<String> parts = Splitter.on('_').splitToList(IcebergLocations.getFileName(receipt));
+        return parts.size() == 2
+                && (metastore.findOutcome(parts.getFirst()).isPresent()
+                        || metastore
+                                .findEntryTime(null)
+                                .filter(oldest -> oldest.compareTo(parts.getLast()) <= 0)
+                                .isEmpty());
     }
 
     private static boolean isInTable(String receipt, TableMetadata table) {

@@ -3,6 +3,7 @@ package dev.bobbin.connectors.iceberg.metastore;
 import static dev.bobbin.connectors.iceberg.metastore.JdbcTables.LEDGER;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
@@ -189,6 +190,17 @@ public final class JdbcPointerStore implements PointerStore, AutoCloseable {
                 .map(row ->
                         LedgerFormat.decode(row.getFirst(), ChangeOutcome.class, "Row %s of %s".formatted(key, LEDGER)))
                 .findFirst();
+    }
+
+    @Override
+    public Optional<String> findEntryTime(@Nullable String key) {
+        createLedger();
+        return (key == null
+                        ? database.queryRows("SELECT committed_at FROM bobbin_commits ORDER BY committed_at LIMIT 1")
+                        : database.queryRows("SELECT committed_at FROM bobbin_commits WHERE idempotency_key = ?", key))
+                .stream()
+                        .map(row -> CharMatcher.inRange('0', '9').retainFrom(row.getFirst()))
+                        .findFirst();
     }
 
     @Override

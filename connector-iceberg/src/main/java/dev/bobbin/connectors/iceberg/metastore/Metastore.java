@@ -112,6 +112,15 @@ public interface Metastore {
     /** Returns the ledger's entry for an idempotency key. */
     Optional<ChangeOutcome> findOutcome(String key);
 
+    /**
+     * Returns digits that sort like the time of an entry, if operators may delete the ledger's old entries.
+     *
+     * @param key null for the oldest entry
+     */
+    default Optional<String> findEntryTime(@Nullable String key) {
+        return Optional.empty();
+    }
+
     /** Returns the marker file of a request of the change {@code key} that may still reach the catalog, and has no condition. */
     default Optional<String> findPendingRequest(String key) {
         return Optional.empty();

@@ -249,6 +249,11 @@ public final class PointerMetastore implements Metastore {
     }
 
     @Override
+    public Optional<String> findEntryTime(@Nullable String key) {
+        return store.findEntryTime(key);
+    }
+
+    @Override
     public Swap prepareSwap(String key, Update update, ChangeOutcome outcome, FileIO newFiles) {
         if (update instanceof Update.DropSchemaWithRelations drop) {
             return createSwap(

@@ -79,6 +79,11 @@ public interface PointerStore {
 
     Optional<ChangeOutcome> findOutcome(String key);
 
+    /** See {@link Metastore#findEntryTime}. */
+    default Optional<String> findEntryTime(@Nullable String key) {
+        return Optional.empty();
+    }
+
     /** Returns the metadata files of the ledger's drops, if the catalog's location can change. */
     default List<String> listDroppedLocations() {
         return List.of();

@@ -12,6 +12,10 @@ import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +88,26 @@ class DivergedCatalogTest extends CatalogFixture {
         second.collectGarbage();
 
         assertThat(files).allMatch(Files::exists);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theRemovalOfOldLedgerRowsIsNoDivergence(boolean commitsAfterwards) throws SQLException {
+        assumeTrue(server == null, "A REST catalog has no ledger");
+        Write drop = first.prepareDrop("t");
+        first.commit(drop, Lakehouse.LEADER);
+        first.catalog().cleanUp(drop.handle(), List.of(), true);
+        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + database);
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("DELETE FROM bobbin_commits");
+            if (commitsAfterwards) {
+                statement.executeUpdate("INSERT INTO bobbin_commits VALUES ('later', '{}', datetime('now', '+1 day'))");
+            }
+        }
+
+        first.collectGarbage();
+
+        assertThat(files).noneMatch(Files::exists);
     }
 
     @Test
