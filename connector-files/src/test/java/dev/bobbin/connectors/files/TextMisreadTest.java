@@ -221,4 +221,10 @@ class TextMisreadTest extends TextTableFixture {
         writeFile("a.csv", "id;note\n" + "1;\n".repeat(50_000) + "2;" + values.replace("~", "\n2;") + "\n");
         assertThatThrownBy(this::readRows).hasMessageContainingAll("column note", "_schema.json");
     }
+
+    @Test
+    void readsLateTextThatBeginsWithANumber() throws IOException {
+        writeFile("a.csv", "id,note\n" + "1,\n".repeat(50_000) + "2,3 days\n3,12 Main\n");
+        assertThat(formatRows()).endsWith("2,3 days~3,12 Main");
+    }
 }

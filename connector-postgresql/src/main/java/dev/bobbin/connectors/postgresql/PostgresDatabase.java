@@ -9,6 +9,7 @@ import dev.bobbin.spi.ConnectorErrorCode;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -38,6 +39,7 @@ final class PostgresDatabase {
     private final String url;
     private final Properties properties;
     private final Semaphore connectionPermits;
+    private final Semaphore lockWaitPermits;
     private final OutageRetry outageRetry;
     private final Duration readTimeout;
     private final Duration metadataTimeout;
@@ -55,6 +57,7 @@ final class PostgresDatabase {
         this.readTimeout = readTimeout;
         metadataTimeout = Collections.min(List.of(METADATA_TIMEOUT, readTimeout));
         connectionPermits = new Semaphore(maxConnectionCount, true);
+        lockWaitPermits = new Semaphore(maxConnectionCount / 2);
         outageRetry = new OutageRetry(outageTimeout);
         properties = new Properties(credentials);
         properties.setProperty("ApplicationName", "Bobbin");
@@ -93,6 +96,29 @@ final class PostgresDatabase {
     /** Returns the size of a fetch, which leaves half of the driver's buffer for its last row. */
     long getFetchBytes() {
         return fetchBytes;
+    }
+
+    /**
+     * Runs {@code request} with a {@code lock_timeout}. Half of the connections may wait in a lock's queue, which consecutive writers cannot starve.
+     * The others give up soon, and at once if another request needs a connection.
+     */
+    <T> T executeWithLockTimeout(Connection connection, Request<T> request) throws SQLException {
+        boolean staysInQueue = lockWaitPermits.tryAcquire();
+        try (Statement statement = connection.createStatement()) {
+            if (!staysInQueue) {
+                statement.execute(
+                        connectionPermits.hasQueuedThreads()
+                                ? PostgresMetadata.SET_LOCK_TIMEOUT
+                                : "SET LOCAL lock_timeout = '5s'");
+            }
+            T result = request.execute(connection);
+            statement.execute("SET LOCAL lock_timeout TO DEFAULT");
+            return result;
+        } finally {
+            if (staysInQueue) {
+                lockWaitPermits.release();
+            }
+        }
     }
 
     /** Runs a short request on a connection of its own, and repeats it during an outage. */

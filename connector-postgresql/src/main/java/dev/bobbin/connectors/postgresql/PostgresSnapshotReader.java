@@ -52,11 +52,11 @@ final class PostgresSnapshotReader implements SnapshotReader {
         });
     }
 
-    /** Takes the snapshot at the first call. A scan that waits for a lock has no connection, which the scans of other tables may need. */
+    /** Takes the snapshot at the first call. After a lock timeout it frees its connection, which the scans of other tables may need. */
     private PostgresCatalogChanges getChanges() {
         if (catalogChanges == null) {
             catalogChanges = session.executeFirstRequest(
-                    this::takeSnapshot,
+                    connection -> database.executeWithLockTimeout(connection, this::takeSnapshot),
                     new OutageRetry(session.getTimeout()),
                     error -> PostgresMetadata.LOCK_TIMEOUT_STATE.equals(error.getSQLState()));
         }
@@ -66,7 +66,6 @@ final class PostgresSnapshotReader implements SnapshotReader {
     private PostgresCatalogChanges takeSnapshot(Connection connection) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
-            statement.execute(PostgresMetadata.SET_LOCK_TIMEOUT);
             lockRelations(connection);
             PostgresCatalogChanges changes = new PostgresCatalogChanges(connection);
             PostgresRoleDefaults.applyDefaults(connection, database.maySendJvmZone());
@@ -76,7 +75,6 @@ final class PostgresSnapshotReader implements SnapshotReader {
                     .map(member ->
                             "EXPLAIN " + PostgresQuery.create(member.table()).formatSelect(member.columns()))
                     .collect(Collectors.joining("; ", "SAVEPOINT probe; ", "; ROLLBACK TO probe; RELEASE probe")));
-            statement.execute("SET LOCAL lock_timeout TO DEFAULT");
             return changes;
         }
     }

@@ -85,7 +85,8 @@ final class LocalNotations {
     static boolean isOrdinaryText(String text) {
         LocalNotations notations = new LocalNotations();
         notations.addValue(text, false);
-        return notations.hasOrdinaryText;
+        // Only a whole column shows whether a word after a number is a unit.
+        return notations.hasOrdinaryText || !notations.units.isEmpty();
     }
 
     void addValue(String text, boolean isInFirstRow) {

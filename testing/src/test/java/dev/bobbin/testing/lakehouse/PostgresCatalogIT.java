@@ -551,6 +551,28 @@ class PostgresCatalogIT {
     }
 
     @Test
+    void aScanStaysInTheQueueOfALockWhileItsNodeHasOtherConnections() throws Exception {
+        executeInPostgres("CREATE TABLE queued AS SELECT 1 n");
+        Catalog catalog =
+                loadCatalogs(Map.of("postgresql.max-connections", "2")).getCatalog("pg");
+        BatchSource scan = openScan(catalog, Scans.getTable(catalog, "public", "queued"));
+        try (Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; LOCK TABLE queued");
+            CompletableFuture<Integer> waiting =
+                    SplitListing.loadInBackground(() -> Scans.readRows(scan).size());
+            ProcessCluster.waitUntil(
+                    "one request has waited for a second",
+                    () -> executeInPostgres(
+                            "SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query_start < now() - interval '1 s'"));
+            assertThat(catalog.listSchemas()).contains("public");
+            // The next writer queues behind the scan.
+            statement.execute("COMMIT; BEGIN; LOCK TABLE queued");
+            assertThat(waiting.get()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void planningRepeatsARequestThatLosesItsConnection() {
         // EXPLAIN evaluates an immutable function, which sleeps until the sequence has a value.
         executeInPostgres("""
