@@ -11,7 +11,9 @@ import dev.bobbin.testing.sql.StatementOutcome;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -139,6 +141,20 @@ class DeferredErrorFuzzTest {
             // The guard leaves no outer row.
             "SELECT count(*) FROM kinds k JOIN orders o ON o.price = k.kind AND o.g = 0 AND o.id < 1 AND GUARD WHERE 0 < (SELECT sum(g) FROM refs r WHERE VALUE = o.id)");
 
+    /** {@code ROW} and {@code OUTER} stand for a value of the sub-query's row and of the outer row. */
+    private static final List<String> CORRELATED_CONJUNCTS = List.of(
+            "(SELECT count(*) FROM (SELECT * FROM orders o WHERE ROW <> 2) o WHERE o.price <> r.id AND ROW >= r.g) > 0",
+            "r.g IN (SELECT o.g FROM orders o WHERE ROW <= r.id)",
+            "OUTER NOT IN (SELECT o.g FROM orders o WHERE ROW = r.g)",
+            "OUTER IN (SELECT ROW FROM orders o WHERE o.g <> r.g)",
+            "NOT EXISTS (SELECT 1 FROM orders o WHERE o.price = OUTER + 290)",
+            "EXISTS (SELECT 1 FROM orders o WHERE ROW = OUTER AND o.price > r.g)",
+            "EXISTS (SELECT 1 FROM orders o WHERE ROW > OUTER GROUP BY o.g HAVING count(*) > 2)",
+            "OUTER < (SELECT max(ROW) FROM orders o WHERE o.g = r.g)",
+            "(r.g = 1 OR 5 < (SELECT sum(o.price) FROM orders o WHERE ROW = OUTER))",
+            "OUTER <= ALL (SELECT ROW + 50 FROM orders o WHERE o.g = r.g)",
+            "OUTER > 3");
+
     private static final List<String> LAST_SUBQUERIES = List.of(
             "r.kind IN (SELECT kind FROM kinds k WHERE GUARD)",
             "EXISTS (SELECT 1 FROM kinds k WHERE k.kind = r.kind AND GUARD)",
@@ -177,6 +193,26 @@ class DeferredErrorFuzzTest {
     @MethodSource("listSeeds")
     void everySubqueryOfAClauseCanDropARow(long seed) {
         assertGuardDecides(SUBQUERY_GUARDS, seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void severalSubqueriesThatCanFailReturnTheirRows(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        String outer = chooseElement(List.of("id", "row_number() OVER (ORDER BY id)"), random);
+        String template = Stream.generate(() -> chooseElement(CORRELATED_CONJUNCTS, random))
+                .limit(random.nextInt(2, 5))
+                .collect(Collectors.joining(
+                        " AND ",
+                        "SELECT r.id FROM (SELECT " + outer
+                                + " id, g, v, text, divisor FROM refs WHERE kind > 0 AND id < 90) r WHERE ",
+                        ""));
+
+        assertSameRows(
+                template.replace("ROW", "CAST(o.code AS bigint)")
+                        .replace("OUTER", chooseElement(VALUES.subList(0, 2), random)),
+                template.replace("ROW", "o.id").replace("OUTER", "r.v"),
+                seed);
     }
 
     private static void assertGuardDecides(List<String> queries, long seed) {

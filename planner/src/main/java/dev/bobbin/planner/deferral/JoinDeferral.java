@@ -402,10 +402,10 @@ final class JoinDeferral {
         right = makeCopyable(pairsRepresentatives ? right.storeErrors(allocator) : right);
         List<LogicalNode> pairs = new ArrayList<>();
         if (!leftErrors.isEmpty()) {
-            pairs.add(pairFailingRows(left, leftErrors, right, pairsRepresentatives));
+            pairs.add(pairFailingRows(left, leftErrors, right, pairsRepresentatives, deferred));
         }
         if (!rightErrors.isEmpty()) {
-            pairs.add(pairFailingRows(right, rightErrors, left, pairsRepresentatives));
+            pairs.add(pairFailingRows(right, rightErrors, left, pairsRepresentatives, deferred));
         }
         List<Expression> sources = new ArrayList<>();
         pairErrors.stream().filter(ErrorColumn::isChecked).forEach(error -> sources.add(error.column()));
@@ -507,7 +507,11 @@ final class JoinDeferral {
 
     /** Pairs the rows of {@code input} that have any of {@code errors} with {@code other}, by the conjuncts that are defined in them. */
     private LogicalNode pairFailingRows(
-            PendingRows input, List<ErrorColumn> errors, PendingRows other, boolean pairsRepresentatives) {
+            PendingRows input,
+            List<ErrorColumn> errors,
+            PendingRows other,
+            boolean pairsRepresentatives,
+            List<Expression> deferred) {
         LogicalNode failingRows = FilterNode.create(
                 input.node(), Columns.concat(List.of(ErrorColumn.testAny(errors)), listOwnConjuncts(input)));
         List<Expression> conjuncts = Columns.concat(keys, residual);
@@ -518,7 +522,8 @@ final class JoinDeferral {
         if (!pairsRepresentatives) {
             return joinPairs(other.node(), failingRows, List.of(), condition);
         }
-        TestedColumns tested = testedOutputs.addColumnsOf(condition);
+        // The error of each pair is computed from the deferred conjuncts, even from those that are undefined in it.
+        TestedColumns tested = testedOutputs.addColumnsOf(Columns.concat(condition, deferred));
         return joinPairs(
                 tested.selectRepresentatives(other, allocator),
                 tested.selectRepresentatives(input.withNode(failingRows), allocator),

@@ -543,4 +543,14 @@ class GuardedExpressionTest {
                         + condition,
                 500);
     }
+
+    @Test
+    void deferredConjunctOfASubqueryKeepsItsColumnsBesideAnEarlierError() {
+        assertValue("""
+                WITH t AS (SELECT id, id + 1 z, CAST(id AS varchar) g FROM orders)
+                SELECT count(*) FROM (SELECT row_number() OVER (ORDER BY id) id, z FROM t) r
+                WHERE (SELECT count(*) FROM (SELECT * FROM t WHERE 7 / z <> 2) a WHERE a.id <> r.id AND 7 / a.z >= r.z) > 0
+                    AND r.z IN (SELECT b.id FROM t b WHERE CAST(b.g AS integer) <= r.z)
+                    AND NOT EXISTS (SELECT 1 FROM t c WHERE c.id = r.id + 5)""", 3);
+    }
 }
