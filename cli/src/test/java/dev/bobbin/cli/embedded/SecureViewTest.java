@@ -89,6 +89,10 @@ class SecureViewTest {
                                 SELECT id, IF(id = 3, 'Board', 'Sales') dept, IF(id = 3, 7654321, id % 5) salary, IF(id = 3, 'secret', '1') code
                                 FROM UNNEST(sequence(1, 500)) t(id)""",
                                 "CREATE TABLE private.by_salary WITH (partitioning = ARRAY['salary']) AS TABLE private.staff",
+                                """
+                                CREATE TABLE private.extremes AS
+                                SELECT id, salary, IF(id = 3, DATE '5000000-01-01', DATE '2020-01-01') ended, IF(id = 3, 9223372036854775807, 1) quota
+                                FROM private.staff, (VALUES 1, 2)""",
                                 "CREATE TABLE private.visible AS SELECT 'Sales' dept",
                                 "CREATE TABLE open.numbers AS SELECT * FROM UNNEST(sequence(1, 4)) t(k)"),
                         listViewIndexes()
@@ -124,6 +128,8 @@ class SecureViewTest {
                 "SELECT id, salary FROM private.staff WHERE salary * 10000000000000 >= 0 AND id > -salary",
                 "SELECT id, salary FROM private.staff JOIN open.numbers ON CAST(code AS integer) = k",
                 "SELECT id, salary FROM (SELECT id, salary, dept, sum(10 / (id - 3)) rate FROM private.staff GROUP BY 1, 2, 3) WHERE rate IN (SELECT k FROM open.numbers)",
+                "SELECT id, salary FROM private.extremes WHERE ended < TIMESTAMP '2021-01-01 00:00:00 UTC'",
+                "SELECT id, salary FROM private.extremes GROUP BY 1, 2 HAVING sum(quota) < 10",
                 "SELECT id, salary FROM private.staff s WHERE 0 < (SELECT k FROM open.numbers WHERE k < s.salary - 3 OR k = 1)"
             })
     void errorOfAViewDoesNotShowWhetherAHiddenRowMatches(String query) {

@@ -42,6 +42,14 @@ public final class CallProperties {
         return containsUncaughtCall(expression, CallProperties::canRejectArguments);
     }
 
+    /** Such a conversion fails only beyond the range of timestamps, so {@link #canRejectValues} ignores it. */
+    public static boolean convertsDateToTimestamp(Expression expression) {
+        return containsUncaughtCall(
+                expression,
+                call -> call.type() instanceof TimestampType
+                        && call.arguments().stream().anyMatch(argument -> argument.type() == SimpleType.DATE));
+    }
+
     /** Like {@link #canRejectValues}, for {@code call} itself. */
     public static boolean canRejectArguments(Call call) {
         return PartialCalls.isPartial(call) || PartialCalls.canOverflow(call);

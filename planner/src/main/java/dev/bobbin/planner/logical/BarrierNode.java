@@ -1,5 +1,6 @@
 package dev.bobbin.planner.logical;
 
+import dev.bobbin.core.type.Types;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
@@ -27,6 +28,23 @@ public record BarrierNode(LogicalNode input, boolean isClosed) implements Single
                         : node));
     }
 
+    private static boolean canFailItself(LogicalNode node) {
+        return switch (node) {
+            case AggregateNode aggregate ->
+                aggregate.aggregations().stream().anyMatch(call -> canOverflow(call.name(), call.output()));
+            case WindowNode window ->
+                window.functions().stream().anyMatch(call -> canOverflow(call.name(), call.output()));
+            default ->
+                node.getExpressions().stream()
+                        .anyMatch(expression -> CallProperties.canRejectValues(expression)
+                                || CallProperties.convertsDateToTimestamp(expression));
+        };
+    }
+
+    private static boolean canOverflow(String aggregateName, ColumnReference result) {
+        return aggregateName.equals(AggregateNames.SUM) && !Types.isFloatingPoint(result.type());
+    }
+
     /** Returns this barrier above {@code newInput}, or that alone if it drops no unprotected rows. */
     public LogicalNode replaceInput(LogicalNode newInput) {
         return hasUnprotectedRows(newInput) ? withInput(newInput) : newInput;
@@ -51,8 +69,7 @@ public record BarrierNode(LogicalNode input, boolean isClosed) implements Single
     private static boolean canFailForSomeRows(LogicalNode node) {
         return !LogicalNodes.hasExactlyOneRow(node)
                 && !(node instanceof BarrierNode barrier && barrier.isClosed)
-                && (node.getExpressions().stream().anyMatch(CallProperties::canRejectValues)
-                        || node.getInputs().stream().anyMatch(BarrierNode::canFailForSomeRows));
+                && (canFailItself(node) || node.getInputs().stream().anyMatch(BarrierNode::canFailForSomeRows));
     }
 
     private static boolean hasUnprotectedRows(LogicalNode node) {
