@@ -109,7 +109,8 @@ class RuleMeaningTest {
                 "TRY_CAST(text AS timestamp with time zone) IN (VALUES TIMESTAMP '2020-01-01 00:00:00 UTC')",
                 "hour(signed) IN (VALUES hour(now()), 12)",
                 "any_match(ARRAY[wall], t -> t > current_timestamp)",
-                "current_timezone() = 'Europe/Berlin'"
+                "current_timezone() = 'Europe/Berlin'",
+                "json_value(json_object('t': text), 'lax $.t' RETURNING timestamp with time zone DEFAULT signed ON ERROR) < TIMESTAMP '2020-01-01 00:00:00 UTC'"
             })
     void conditionIsEvaluatedInTheConfiguredZone(String condition) {
         assertConditionIgnoresTheSession(condition);
@@ -124,6 +125,35 @@ class RuleMeaningTest {
             })
     void conditionIsEvaluatedInTheDefaultLocale(String condition) {
         assertConditionIgnoresTheSession(condition);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "hour(signed) IN (SELECT * FROM TABLE(sequence(0, hour(from_unixtime(0)))))",
+                "date(signed) = format_datetime(now(), 'yyyy-MM-dd')"
+            })
+    void constantThatTheAnalyzerEvaluatesIgnoresTheSession(String condition) {
+        Session session = createSession("America/Los_Angeles", "en-US", Map.of());
+        String rule = createFilterRule(condition).replace("invoices", "hourly");
+        String view = createViewOf("SELECT signed FROM staging.hourly WHERE " + condition);
+
+        assertThat(readRows(rule, "SELECT signed FROM hourly", session))
+                .containsExactlyInAnyOrderElementsOf(readRows(NO_RULE, view, ANN));
+        assertThatThrownBy(() -> planStatement(NO_RULE, view, session)).hasMessageContaining("SET TIME ZONE");
+    }
+
+    @Test
+    void zoneOfARefreshDoesNotChooseTheRowsOfAView() {
+        Session refresher = OWNER.withTimeZoneAndLocale("Asia/Tokyo", "de-DE");
+        runner.execute(
+                "CREATE MATERIALIZED VIEW staging.early AS SELECT wall FROM hourly WHERE wall < TIMESTAMP '2020-01-01 00:00:00 UTC'",
+                OWNER);
+        runner.execute("REFRESH MATERIALIZED VIEW staging.early", refresher);
+        String view = createViewOf("TABLE staging.early");
+
+        assertThat(readRows(NO_RULE, view, FOREIGN_SESSION))
+                .containsExactlyInAnyOrderElementsOf(readRows(NO_RULE, view, ANN));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.bobbin.functions.expression;
 
-import com.google.common.collect.Streams;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
@@ -9,7 +8,10 @@ import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.plan.expression.Expression.Literal;
+import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -47,19 +49,27 @@ public record SessionOverride(String timeZone, String locale, Call call) {
 
     /** The arguments keep the session of {@code factory}, since the optimizer may have substituted a user's expressions for them. */
     CompiledExpression compile(EvaluatorFactory factory, EvaluationContext context) {
-        List<CompiledExpression> arguments =
-                call.arguments().stream().map(factory::create).toList();
-        List<Expression> columns = Streams.mapWithIndex(
-                        call.arguments().stream(),
-                        (argument, index) -> argument instanceof Literal
-                                ? argument
-                                : new ColumnReference((int) index, argument.type()))
-                .toList();
+        int width = Expressions.getReferencedColumns(call).length();
+        List<CompiledExpression> arguments = new ArrayList<>();
+        List<Expression> columns = new ArrayList<>();
+        for (Expression argument : call.arguments()) {
+            if (argument instanceof Literal || argument instanceof Expression.Lambda) {
+                columns.add(argument);
+            } else {
+                columns.add(new ColumnReference(width + arguments.size(), argument.type()));
+                arguments.add(factory.create(argument));
+            }
+        }
+
         CompiledExpression inner = new EvaluatorFactory(new EvaluationContext(
                         context.session().withTimeZoneAndLocale(timeZone, locale), context.randomSeed()))
                 .create(new Call(call.name(), columns, call.type()));
-        return input -> inner.evaluate(new Batch(
-                input.rowCount(),
-                arguments.stream().map(argument -> argument.evaluate(input)).toArray(Vector[]::new)));
+        return input -> {
+            Vector[] extended = Arrays.copyOf(input.columns(), width + arguments.size());
+            for (int index = 0; index < arguments.size(); index++) {
+                extended[width + index] = arguments.get(index).evaluate(input);
+            }
+            return inner.evaluate(new Batch(input.rowCount(), extended));
+        };
     }
 }

@@ -7,6 +7,10 @@ import java.util.Optional;
 
 /** The time zone and the locale for which row filters, masks and views that hide rows are written. A user chooses those of the session. */
 public record RuleSession(ZoneId timeZone) {
+    public Optional<String> findDeviation(Session session) {
+        return findTimeZoneDeviation(session).or(() -> findLocaleDeviation(session));
+    }
+
     public Optional<String> findTimeZoneDeviation(Session session) {
         return ZoneId.of(session.timeZone()).getRules().equals(timeZone.getRules())
                 ? Optional.empty()

@@ -59,13 +59,6 @@ final class DeviationFinder {
         return deviation.isPresent();
     }
 
-    /** Adds the deviations of a constant that selects rows, but is evaluated during the analysis, to the enclosing text. */
-    static void addConstantCondition(Expression constant, AnalysisContext context) {
-        DeviationFinder finder = new DeviationFinder(context.getNames().inputs(), context);
-        finder.conditions.add(constant);
-        finder.findSessionDeviation(walker -> walker.visitExpression(constant)).ifPresent(finder.inputs::addDeviation);
-    }
-
     private Optional<String> findSessionDeviation(Consumer<ExpressionWalker> traversal) {
         traversal.accept(new ExpressionWalker(context.getSubqueries(), this::visitCall, this::visitNode, _ -> {}));
         sessionUses.visitExpressions(conditions);

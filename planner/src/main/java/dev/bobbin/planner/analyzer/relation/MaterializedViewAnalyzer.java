@@ -13,6 +13,7 @@ import dev.bobbin.planner.analyzer.expression.PlanBuilder;
 import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
 import dev.bobbin.planner.metadata.MaterializedViews;
+import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.metadata.RefreshSources;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
@@ -20,6 +21,7 @@ import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.View;
 import io.trino.sql.tree.Node;
 import java.util.List;
+import java.util.Optional;
 
 /** Replaces a materialized view by a scan of its stored rows, or else by its query. */
 public final class MaterializedViewAnalyzer {
@@ -58,14 +60,25 @@ public final class MaterializedViewAnalyzer {
         ViewAnalyzer.checkNotRecursive(name, node, context);
         MaterializedView view = IncompleteRefreshes.completeRefresh(name, stored, node, context);
         MaterializedView.Refresh refresh = view.refresh();
-        // In a rule, the user's zone and locale must not choose between the stored rows and the query.
+        Metadata metadata = context.getResolver().metadata();
+        // Where rows are hidden from the user, their zone and locale must not choose between the stored rows and the
+        // query.
+        Optional<String> deviation = Optional.ofNullable(refresh)
+                .flatMap(rows -> metadata.getRuleSession()
+                        .findTimeZoneDeviation(context.getSession())
+                        .filter(_ -> rows.timeZone() != null)
+                        .or(() -> metadata.getRuleSession()
+                                .findLocaleDeviation(context.getSession())
+                                .filter(_ -> rows.locale() != null)));
         if (refresh != null
                 && (!views.canReadRows(refresh)
-                        || (context.getNames().insideRule()
-                                && (refresh.timeZone() != null || refresh.locale() != null)))) {
+                        || (deviation.isPresent()
+                                && (context.getNames().insideRule() || metadata.isDeniedToUser(name))))) {
             return expandQuery(name, stored, node, context);
         }
         if (refresh != null && views.isRecentEnough(view, context)) {
+            deviation.ifPresent(context.getNames().inputs()::addDeviation);
+
             context.recordSource(sources -> sources.addStoredRows(
                     views.metadata(), refresh, stored.view().gracePeriodMillis() != null));
             List<ColumnReference> symbols =

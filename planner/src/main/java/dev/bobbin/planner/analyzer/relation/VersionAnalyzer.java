@@ -6,6 +6,7 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Types;
+import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
@@ -26,8 +27,15 @@ final class VersionAnalyzer {
         Expression pointer = ExpressionAnalyzer.analyzeConstant(node, context, "A table version");
         boolean byTime = period.getRangeType() == QueryPeriod.RangeType.TIMESTAMP;
         Expression coerced = byTime ? ExpressionFactory.coerce(pointer, INSTANT, node, "FOR TIMESTAMP AS OF") : pointer;
-        DeviationFinder.addConstantCondition(coerced, context);
-        Value value = context.evaluate(coerced);
+        // Equal instants must be equal values in every session.
+        Value value = context.evaluate(
+                byTime
+                        ? ExpressionFactory.createCall(
+                                node,
+                                "at_timezone",
+                                coerced,
+                                new Expression.Literal(VarcharType.VARCHAR, Value.of("UTC")))
+                        : coerced);
         if (Value.isNull(value)) {
             throw createError(INVALID_ARGUMENTS, node, "A table version cannot be NULL");
         }

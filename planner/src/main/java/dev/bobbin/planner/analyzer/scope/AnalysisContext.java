@@ -11,15 +11,20 @@ import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.functions.expression.EvaluationContext;
 import dev.bobbin.functions.expression.ExpressionCompiler;
+import dev.bobbin.functions.expression.SessionDependence;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.ExpressionWalker;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.metadata.RefreshSources;
+import dev.bobbin.planner.metadata.RuleSession;
 import dev.bobbin.planner.metadata.SourceLoader;
 import dev.bobbin.planner.metadata.StoredFunctions;
 import dev.bobbin.planner.metadata.TableName;
@@ -295,12 +300,31 @@ public final class AnalysisContext implements SourceLoader {
         return value;
     }
 
-    /** Evaluates an expression that has no symbols and no sub-queries. */
+    /**
+     * Evaluates an expression that has no symbols and no sub-queries. In a rule it has the {@link RuleSession}. Whether a view needs that is not
+     * known yet, so there another result in it is a deviation.
+     */
     public Value evaluate(Expression expression) {
         recordSource(sources -> new ExpressionWalker(subqueries, sources::addCall).visitExpression(expression));
-        return expression instanceof Expression.Literal literal
-                ? literal.value()
-                : ExpressionCompiler.evaluateConstant(expression, new EvaluationContext(session, session.randomSeed()));
+        RuleSession rules = getResolver().metadata().getRuleSession();
+        if (names.enclosingViews().isEmpty()
+                || !CallProperties.containsCall(expression, SessionDependence::usesTimeZoneOrLocale)) {
+            return evaluateInSession(expression, session);
+        }
+        Session ruleSession = session.withTimeZoneAndLocale(rules.timeZone().getId(), AnalyzedNode.SecureView.LOCALE);
+        if (names.insideRule()) {
+            return evaluateInSession(expression, ruleSession);
+        }
+        Value value = evaluateInSession(expression, session);
+        Expression attempt = new Expression.Call(Operators.TRY, List.of(expression), expression.type());
+        rules.findDeviation(session)
+                .filter(_ -> !value.equals(evaluateInSession(attempt, ruleSession)))
+                .ifPresent(names.inputs()::addDeviation);
+        return value;
+    }
+
+    private static Value evaluateInSession(Expression expression, Session session) {
+        return ExpressionCompiler.evaluateConstant(expression, new EvaluationContext(session, session.randomSeed()));
     }
 
     public void addPrivilegedRead() {
