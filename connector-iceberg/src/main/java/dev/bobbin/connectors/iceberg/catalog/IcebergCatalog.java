@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.MetadataCaches;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
@@ -226,7 +227,8 @@ public class IcebergCatalog implements Catalog {
             case TableVersion.Reference(String name) ->
                 Optional.ofNullable(table.ref(name)).map(SnapshotRef::snapshotId);
             case TableVersion.AsOf(long epochMillis) ->
-                Streams.findLast(table.snapshotLog().stream().filter(entry -> entry.timestampMillis() <= epochMillis))
+                Streams.findLast(table.snapshotLog().stream()
+                                .filter(entry -> FutureTimes.getTrueMillis(table, entry) <= epochMillis))
                         .map(HistoryEntry::snapshotId);
         };
         return snapshotId.map(table::snapshot);

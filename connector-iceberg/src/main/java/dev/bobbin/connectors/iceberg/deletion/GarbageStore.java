@@ -53,6 +53,7 @@ public final class GarbageStore {
     private static final String PENDING_SUFFIX = ".pending";
     private static final String TOMBSTONE_SUFFIX = ".tombstone";
     private static final String PURGE_SUFFIX = ".purge-requested";
+    private static final String EMPTY_SUFFIX = ".empty";
     private static final String PASS_SUFFIX = ".pass";
     static final String CONFIRMATION_SUFFIX = ".confirmed";
 
@@ -76,7 +77,7 @@ public final class GarbageStore {
      * @param entries the valid records without a tombstone, the oldest first
      * @param damagedLocations the invalid records
      * @param files the modification times of all files
-     * @param deniedLinks the links to directories whose records are missing here, since the access to list them is denied
+     * @param deniedLinks the links to directories whose records are missing here, since they cannot be listed and were not empty
      */
     record Listing(
             List<Entry> entries, List<String> damagedLocations, Map<String, Instant> files, List<String> deniedLinks) {
@@ -85,7 +86,7 @@ public final class GarbageStore {
             return deniedLinks.stream()
                     .findFirst()
                     .map(
-                            "the earlier location that %s names cannot be listed. Restore the access or, if it has no garbage and no protected files, claim the catalog again"
+                            "the earlier location that %s names cannot be listed. Restore the access or, if it has no garbage and no protected files, delete that file"
                                     ::formatted);
         }
 
@@ -315,7 +316,13 @@ public final class GarbageStore {
             }
         }
         entries.sort(Comparator.comparingLong(entry -> entry.header().epochMillis()));
-        return new Listing(entries, damagedLocations, files, deniedLinks);
+        return new Listing(
+                entries,
+                damagedLocations,
+                files,
+                deniedLinks.stream()
+                        .filter(link -> !files.containsKey(link + EMPTY_SUFFIX))
+                        .toList());
     }
 
     /** Lists the catalog's directory, and those that {@link RecordLinks} lead to. */
@@ -359,16 +366,49 @@ public final class GarbageStore {
 
     /** Returns the catalog's location, and the earlier ones that it links. */
     public List<String> listRoots() {
-        return streamRoots(listFiles().keySet()).toList();
+        Set<String> deniedLinks = new HashSet<>();
+        Set<String> files = listFiles(new HashSet<>(), deniedLinks::add).keySet();
+        return streamRoots(
+                        Sets.filter(files, file -> !deniedLinks.contains(file) || !files.contains(file + EMPTY_SUFFIX)))
+                .toList();
+    }
+
+    /** Notes beside each link whether its location has no records, lists or further links, and so may be retired. */
+    void updateLinkMarkers(Listing listing) {
+        for (String link : listing.files().keySet()) {
+            if (!link.endsWith(RecordLinks.LINK_SUFFIX)
+                    || !IcebergLocations.getParent(link).equals(getDirectory())) {
+                continue;
+            }
+            String directory = linkTargets.computeIfAbsent(link, this::readText);
+            List<String> deniedDirectories = new ArrayList<>();
+            boolean isEmpty = new ProtectedFiles(storage, getRoot(directory))
+                            .listFiles(deniedDirectories::add)
+                            .isEmpty()
+                    && Listings.listIfPermitted(storage, directory, deniedDirectories::add).keySet().stream()
+                            .noneMatch(file -> file.endsWith(RECORD_SUFFIX)
+                                    || (file.endsWith(RecordLinks.LINK_SUFFIX)
+                                            && !linkTargets
+                                                    .computeIfAbsent(file, this::readText)
+                                                    .equals(getDirectory())));
+            if (deniedDirectories.isEmpty() && isEmpty != listing.files().containsKey(link + EMPTY_SUFFIX)) {
+                if (isEmpty) {
+                    createMarker(link + EMPTY_SUFFIX);
+                } else {
+                    storage.deleteFiles(List.of(link + EMPTY_SUFFIX));
+                }
+            }
+        }
+    }
+
+    private static String getRoot(String directory) {
+        return IcebergLocations.getParent(IcebergLocations.getParent(directory));
     }
 
     private Stream<String> streamRoots(Set<String> files) {
         return Stream.concat(
                 Stream.ofNullable(warehouse.root()),
-                files.stream()
-                        .map(linkTargets::get)
-                        .filter(Objects::nonNull)
-                        .map(directory -> IcebergLocations.getParent(IcebergLocations.getParent(directory))));
+                files.stream().map(linkTargets::get).filter(Objects::nonNull).map(GarbageStore::getRoot));
     }
 
     /** Returns the catalog's location, and the earlier ones that the listings have led to. It does not call the storage. */

@@ -179,6 +179,7 @@ public final class IcebergCollector implements GarbageCollector {
             var _ = deleteGarbage(due, false);
         }
         store.removeObsoleteFiles(listing);
+        store.updateLinkMarkers(listing);
         if (due.isEmpty() && !listing.entries().isEmpty()) {
             findReceipts().ifPresent(receipts -> calls.run(COMPARISON_ACTION, receipts::compareWithLedger));
         }
@@ -255,6 +256,7 @@ public final class IcebergCollector implements GarbageCollector {
                             .filter(entry -> locations.contains(entry.location()))
                             .toList(),
                     true);
+            store.updateLinkMarkers(store.listRecords());
             if (report.failures().isEmpty() && purge.omissionReason() == null) {
                 return report.warnings();
             }
@@ -363,13 +365,6 @@ public final class IcebergCollector implements GarbageCollector {
     public Set<String> linkEarlierRecords(List<String> directories, Predicate<String> isOwned) {
         RecordLinks links = createLinks(isOwned);
         links.markDirectory();
-        for (String link : store.listRecords().deniedLinks()) {
-            LOG.warn(
-                    "Catalog {} forgets its earlier directory {}, which cannot be listed",
-                    calls.catalog(),
-                    store.readText(link));
-            storage.deleteFiles(List.of(link));
-        }
         return links.linkDirectories(Stream.concat(directories.stream(), streamOuterDirectories()), directories);
     }
 

@@ -332,10 +332,8 @@ public final class PointerMetastore implements Metastore {
         String location = IcebergLocations.getMetadataDirectory(put.updated()) + "/" + createFileName(base);
         TableMetadata updated = put.base() == null
                 ? put.updated()
-                : FutureTimes.shiftTimes(
-                        put.updated(),
-                        readTable(put.base().metadataFileLocation()).lastUpdatedMillis()
-                                - put.base().lastUpdatedMillis());
+                : FutureTimes.restoreTimes(
+                        put.updated(), put.base(), readTable(put.base().metadataFileLocation()));
         TableMetadataParser.write(updated, newFiles.newOutputFile(location));
         return new SwapPointer(base, new Pointer(put.name(), Kind.TABLE, location));
     }

@@ -12,6 +12,7 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.TableVersion;
 import dev.bobbin.spi.write.CommitResult;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.spi.write.TableAlteration;
@@ -38,6 +39,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Another engine's bounds and partition values can describe a row differently from the value that Bobbin reads. */
 class ForeignMetadataTest extends SharedTableFixture {
@@ -100,8 +102,10 @@ class ForeignMetadataTest extends SharedTableFixture {
                 .containsOnlyNulls();
     }
 
-    @Test
-    void writesATableWhoseLastCommitIsInTheFuture() throws IOException {
+    /** @param fields the times that the commit has set; without a snapshot, only the first */
+    @ParameterizedTest
+    @ValueSource(strings = {"last-updated", "last-updated|timestamp"})
+    void writesATableWhoseLastCommitIsInTheFuture(String fields) throws IOException {
         append(ROWS.formatted(0, 1), FIELD_IDS, "");
         TableMetadata metadata = ((HasTableOperations) table).operations().refresh();
         Path file = Path.of(IcebergLocations.normalize(metadata.metadataFileLocation()));
@@ -110,10 +114,13 @@ class ForeignMetadataTest extends SharedTableFixture {
                 file,
                 Files.readString(file)
                         .replace("bobbin-checksum", "unused")
-                        .replaceAll("(\"(?:last-updated|timestamp)-ms\" ?: ?)\\d+", "$1" + futureMillis));
+                        .replaceAll("(\"(?:%s)-ms\" ?: ?)\\d+".formatted(fields), "$1" + futureMillis));
 
         Lakehouse.Write insert = getLakehouse().prepareInsert("t", List.of(List.of(Value.of(1), Value.of("n"))));
         assertThat(getLakehouse().commit(insert, Lakehouse.LEADER)).isEqualTo(new CommitResult.Committed(1));
+        assertThat(readIds(catalog.findTable(Scans.SESSION, "s", "t", new TableVersion.AsOf(System.currentTimeMillis()))
+                        .orElseThrow()))
+                .containsExactlyInAnyOrder(0L, 1L);
         Lakehouse lake = getLakehouse();
         lake.execute(Lakehouse.Write.of(lake.catalog()
                 .beginAlterTable(
@@ -133,7 +140,7 @@ class ForeignMetadataTest extends SharedTableFixture {
         assertThat(table.history())
                 .extracting(HistoryEntry::timestampMillis)
                 .hasSize(3)
-                .startsWith(futureMillis)
-                .isSorted();
+                .isSorted()
+                .allMatch(millis -> millis >= futureMillis == fields.contains("timestamp"));
     }
 }

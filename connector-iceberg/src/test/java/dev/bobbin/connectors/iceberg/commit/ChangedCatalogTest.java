@@ -192,9 +192,14 @@ class ChangedCatalogTest extends CatalogFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aRetiredLocationStopsOnlyDeletionsUntilAClaim(boolean isDenied) throws IOException {
+    void aRetiredLocationStopsOnlyDeletionsUnlessItWasEmpty(boolean isDenied) throws IOException {
         Path records = Files.createDirectories(warehouse.resolve(".bobbin-garbage/lake"));
         Files.writeString(records.resolve("1.link"), root + "/retired/.bobbin-garbage/lake");
+        Path list = Files.writeString(
+                Files.createDirectories(root.resolve("retired/.bobbin-garbage/.protected/key"))
+                        .resolve("1.json"),
+                "[]");
+        lake.collectGarbage();
         Lakehouse node = connectWithFailures(
                 "listAllFiles.*/retired/.*",
                 "list",
@@ -203,10 +208,12 @@ class ChangedCatalogTest extends CatalogFixture {
                         : new IOException(NoSuchBucketException.builder().build()));
 
         node.execute(node.prepareDrop("t"));
+        var _ = node.catalog().getGarbageCollector().linkEarlierRecords(List.of(), _ -> true);
 
         assertThat(node.listGarbage()).singleElement().asString().contains("1.link");
         assertRejected(() -> node.purgeGarbage("other"), ConnectorErrorCode.PURGE_INCOMPLETE);
-        var _ = node.catalog().getGarbageCollector().linkEarlierRecords(List.of(), _ -> true);
+        Files.delete(list);
+        lake.collectGarbage();
         node.purgeGarbage("t");
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
