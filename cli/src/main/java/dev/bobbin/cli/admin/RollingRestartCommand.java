@@ -31,6 +31,7 @@ import picocli.CommandLine.ParentCommand;
 final class RollingRestartCommand implements Callable<Integer> {
     private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
+    private static final Duration RECONNECTION_TIME = Duration.ofSeconds(10);
 
     @ParentCommand
     AdminCommand parent;
@@ -62,9 +63,9 @@ final class RollingRestartCommand implements Callable<Integer> {
                     "Invalid value %d for --worker-batch: expected at least 1".formatted(workerBatchSize));
         }
         cluster = new ClusterAdmin(new AdminClient(parent.server), clusterId);
-        nodes = new ArrayList<>(cluster.fetchStatus().nodes());
+        nodes = new ArrayList<>(fetchSettledNodes());
         checkCoordinators(nodes);
-        skipLostNodes(List.of());
+        skipLostNodes(nodes, List.of());
         awaitHealthy(List.of());
         for (List<NodeStatus> batch : createBatches(getNodes(Role.WORKER), workerBatchSize)) {
             restartNodes(batch);
@@ -115,8 +116,23 @@ final class RollingRestartCommand implements Callable<Integer> {
                 .toList();
     }
 
-    private void skipLostNodes(List<NodeStatus> restarting) {
-        for (NodeStatus node : listSkippedNodes(nodes, cluster.fetchStatus().nodes(), restarting)) {
+    /** A new leader lists nodes as dead until they have reconnected, so that state counts only once it has lasted in one term. */
+    private List<NodeStatus> fetchSettledNodes() throws InterruptedException {
+        ClusterStatus status = cluster.fetchStatus();
+        Deadline deadline = Deadline.after(RECONNECTION_TIME);
+        while (!deadline.hasPassed() && status.nodes().stream().anyMatch(node -> node.state() == NodeState.DEAD)) {
+            Thread.sleep(ClusterAdmin.POLL_INTERVAL);
+            long previousTerm = status.term();
+            status = cluster.fetchStatus();
+            if (status.term() != previousTerm) {
+                deadline = Deadline.after(RECONNECTION_TIME);
+            }
+        }
+        return status.nodes();
+    }
+
+    private void skipLostNodes(List<NodeStatus> current, List<NodeStatus> restarting) {
+        for (NodeStatus node : listSkippedNodes(nodes, current, restarting)) {
             parent.print("Skipping %s, which is dead or drained\n".formatted(node.nodeId()));
             nodes.remove(node);
         }
@@ -171,8 +187,7 @@ final class RollingRestartCommand implements Callable<Integer> {
         for (Optional<String> problem = findProblem(); problem.isPresent(); problem = findProblem()) {
             if (reportDeadline.hasPassed()) {
                 parent.print("Waiting: " + problem.get() + "\n");
-                // Not earlier, since a new leader lists nodes as dead until they have reconnected.
-                skipLostNodes(restarting);
+                skipLostNodes(fetchSettledNodes(), restarting);
                 reportDeadline = Deadline.after(REPORT_INTERVAL);
             }
             if (deadline.hasPassed()) {

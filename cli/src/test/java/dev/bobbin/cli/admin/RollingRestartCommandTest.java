@@ -3,9 +3,19 @@ package dev.bobbin.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.bobbin.cli.Main;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.api.NodeStatus;
+import dev.bobbin.http.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -59,6 +69,42 @@ class RollingRestartCommandTest {
                 createNode("suspected", "worker", NodeState.SUSPECTED));
         assertThat(RollingRestartCommand.listSkippedNodes(nodes, current, List.of(nodes.get(2))))
                 .isEqualTo(nodes.subList(0, 2));
+    }
+
+    /** A new leader lists a worker as dead until it has reconnected. */
+    @Test
+    void restartsAWorkerThatReconnectsAfterAFailover() throws IOException {
+        AtomicInteger statusCount = new AtomicInteger();
+        HttpServer gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        gateway.createContext("/", exchange -> {
+            try (exchange) {
+                byte[] body = Json.MAPPER.writeValueAsBytes(
+                        exchange.getRequestURI().getPath().endsWith("/status")
+                                ? Map.of(
+                                        "nodes",
+                                        List.of(createNode(
+                                                "w1",
+                                                "worker",
+                                                statusCount.incrementAndGet() <= 3
+                                                        ? NodeState.DEAD
+                                                        : NodeState.ACTIVE)))
+                                : Map.of("problems", Map.of()));
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        gateway.start();
+        try {
+            StringWriter output = new StringWriter();
+            String serverUrl = "http://127.0.0.1:" + gateway.getAddress().getPort();
+            Main.createCommandLine()
+                    .setOut(new PrintWriter(output))
+                    .execute("admin", "--server", serverUrl, "rolling-restart", "c1", "true");
+
+            assertThat(output).hasToString("Restarting w1\n1 nodes of cluster c1 have restarted\n");
+        } finally {
+            gateway.stop(0);
+        }
     }
 
     private static NodeStatus createNode(String id, String role, NodeState state) {

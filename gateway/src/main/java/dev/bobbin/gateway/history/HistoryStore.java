@@ -29,6 +29,10 @@ public final class HistoryStore {
             createErrorPattern(GatewayErrorCode.QUERY_OUTCOME_UNKNOWN.name());
     private static final String CANCELED_PATTERN = createErrorPattern(StandardErrorCode.USER_CANCELED.name());
 
+    // These bound the heap that one user's statements can take in a search.
+    private static final int MAX_RESUME_CALL_LENGTH = 2000;
+    private static final int MAX_RESUME_CALL_COUNT = 5000;
+
     private final Database database;
 
     /** The last condition of each query. It omits a damaged row, which has no replica. */
@@ -197,10 +201,14 @@ public final class HistoryStore {
     /** Returns the queries of {@code user} that may be calls of {@code resume_query}. */
     List<QuerySummary> listResumeCalls(String user, long createdSinceEpochMillis) {
         return database.query(
-                SELECT + "user_name = ? AND created_millis >= ? AND sql_text LIKE '%resume_query%'" + checksumCondition,
+                SELECT
+                        + "user_name = ? AND created_millis >= ? AND sql_text LIKE '%resume_query%' AND length(sql_text) <= ?"
+                        + checksumCondition + " ORDER BY created_millis LIMIT ?",
                 SUMMARY_MAPPER,
                 user,
-                createdSinceEpochMillis);
+                createdSinceEpochMillis,
+                MAX_RESUME_CALL_LENGTH,
+                MAX_RESUME_CALL_COUNT);
     }
 
     public List<QuerySummary> listUnended(long createdBeforeEpochMillis) {

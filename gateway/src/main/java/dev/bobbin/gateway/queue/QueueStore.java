@@ -2,6 +2,8 @@ package dev.bobbin.gateway.queue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.error.GatewayErrorCode;
@@ -23,6 +25,10 @@ public final class QueueStore {
     /** Bounds each operation that a client's request waits for. The timeouts of the pool and the driver add up, or can be turned off. */
     public static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
 
+    private static final int TAKEOVER_FACTOR = 3;
+
+    private final Cache<QueryId, Deadline> takeoverDeadlines =
+            Caffeine.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).build();
     private final Database database;
     private final String claimOwner = UUID.randomUUID().toString();
 
@@ -84,17 +90,27 @@ public final class QueueStore {
                 .findFirst();
     }
 
-    /** Takes or renews this gateway's claim. Returns false if the query has an outcome, or another gateway's claim. */
+    /**
+     * Takes or renews this gateway's claim. Returns false if the query has an outcome, or another gateway's claim. The expiry of that
+     * comes from another clock, so it also ends once it has refused this gateway for {@code TAKEOVER_FACTOR} times {@code duration}.
+     */
     public boolean claim(QueryId queryId, Duration duration) {
         long now = System.currentTimeMillis();
-        return database.update(
+        boolean overdue = takeoverDeadlines
+                .get(queryId, _ -> Deadline.after(duration.multipliedBy(TAKEOVER_FACTOR)))
+                .hasPassed();
+        boolean claimed = database.update(
                         "UPDATE queued_query SET claim_owner = ?, claim_expiry_millis = ? WHERE query_id = ? AND outcome_millis IS NULL AND (claim_owner = ? OR claim_expiry_millis < ?)",
                         claimOwner,
                         now + duration.toMillis(),
                         queryId.value(),
                         claimOwner,
-                        now)
+                        overdue ? Long.MAX_VALUE : now)
                 > 0;
+        if (claimed) {
+            takeoverDeadlines.invalidate(queryId);
+        }
+        return claimed;
     }
 
     /** Returns false if the query already has an outcome. */

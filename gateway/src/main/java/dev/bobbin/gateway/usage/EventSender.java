@@ -17,6 +17,11 @@ final class EventSender {
     static final Duration CLAIM_DURATION = Duration.ofMinutes(1);
     private static final Duration MAX_BATCH_TIME = Duration.ofSeconds(20);
 
+    /** A later expiry comes from a clock that was ahead. */
+    private static final long MAX_CLAIM_MILLIS = 2 * CLAIM_DURATION.toMillis();
+
+    private static final String UNCLAIMED = "(claim_expiry_millis <= ? OR claim_expiry_millis > ?)";
+
     /** @param claimExpiryMillis 0 before the first attempt, and the time of the last one after a failure */
     private record PendingEvent(String queryId, long claimExpiryMillis) {}
 
@@ -39,10 +44,12 @@ final class EventSender {
     /** Stops at the first failure. That event is retried after all others, so one that the sink always refuses blocks none. */
     void sendBatch(long nowMillis) throws InterruptedException {
         List<PendingEvent> events = database.query(
-                "SELECT query_id, claim_expiry_millis FROM pending_event WHERE sink_name = ? AND claim_expiry_millis <= ? ORDER BY claim_expiry_millis, query_id LIMIT ?",
+                "SELECT query_id, claim_expiry_millis FROM pending_event WHERE sink_name = ? AND " + UNCLAIMED
+                        + " ORDER BY claim_expiry_millis, query_id LIMIT ?",
                 row -> new PendingEvent(row.getString(1), row.getLong(2)),
                 sinkName,
                 nowMillis,
+                nowMillis + MAX_CLAIM_MILLIS,
                 BATCH_SIZE);
         List<String> queryIds = Lists.transform(events, PendingEvent::queryId);
         if (queryIds.isEmpty() || !claimEvents(queryIds, nowMillis)) {
@@ -80,8 +87,14 @@ final class EventSender {
                 queryIds.stream()
                         .sorted()
                         .map(queryId -> new Database.Update(
-                                "UPDATE pending_event SET claim_expiry_millis = ? WHERE sink_name = ? AND query_id = ? AND claim_expiry_millis <= ?",
-                                List.of(nowMillis + CLAIM_DURATION.toMillis(), sinkName, queryId, nowMillis)))
+                                "UPDATE pending_event SET claim_expiry_millis = ? WHERE sink_name = ? AND query_id = ? AND "
+                                        + UNCLAIMED,
+                                List.of(
+                                        nowMillis + CLAIM_DURATION.toMillis(),
+                                        sinkName,
+                                        queryId,
+                                        nowMillis,
+                                        nowMillis + MAX_CLAIM_MILLIS)))
                         .toList(),
                 List.of());
     }

@@ -18,6 +18,7 @@ import dev.bobbin.http.protocol.QuerySummary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -209,6 +210,21 @@ class UsageStoreTest {
                     other.sendBatch(1 + EventSender.CLAIM_DURATION.toMillis());
                 })
                 .sendBatch(1);
+
+        assertThat(events).hasSize(1);
+    }
+
+    @Test
+    void anEventThatFailedUnderAClockThatWasAheadIsSentAfterItsCorrection() throws InterruptedException {
+        List<String> events = new ArrayList<>();
+        recordQueries("a_c1");
+        EventSender failing = new EventSender(database, "sink", _ -> {
+            throw new IOException("The sink is down");
+        });
+        assertThatThrownBy(() -> failing.sendBatch(Duration.ofDays(365).toMillis()))
+                .hasMessageContaining("is down");
+
+        new EventSender(database, "sink", events::add).sendBatch(1);
 
         assertThat(events).hasSize(1);
     }
