@@ -6,4 +6,4 @@
 - **Fix:** The polls and heartbeats of an attached reader only read the status of a live write that is not detached. Until the statement is planned they restart the timeout, since it may be a read, but never permit a commit.
 - **Failed attempts:** Withholding only the permit was rejected: the attached client would have kept the write alive, and waited forever.
 - **Cost:** Such a reader learns of the end up to a second later. A write whose client has left can no longer be completed by attaching; it must be detached from the start.
-- **Test:** `GatewayConsistencyTest.anAttachedClientNeitherCommitsNorKeepsAWriteThatNeedsItsSubmitter`.
+- **Test:** `GatewayConsistencyTest.anAttachedClientNeitherCommitsNorKeepsAWriteThatNeedsItsSubmitter`, and with real processes `UnattendedQueryIT.attachToAWriteWhoseClientHasLeftReportsItsAbandonment`.

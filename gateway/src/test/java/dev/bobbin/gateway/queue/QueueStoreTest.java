@@ -22,7 +22,7 @@ class QueueStoreTest {
             assertThat(new QueueStore(database).claim(queryId, Duration.ofHours(1)))
                     .isTrue();
             QueueStore successor = new QueueStore(database);
-            Duration duration = Duration.ofMillis(100);
+            Duration duration = Duration.ofSeconds(1);
 
             assertThat(successor.claim(queryId, duration)).isFalse();
             assertThat(Polling.waitUntil(Duration.ofSeconds(20), () -> successor.claim(queryId, duration)))

@@ -101,6 +101,19 @@ class UnattendedQueryIT {
                 .isEmpty());
     }
 
+    /** The one poll starts the write, whose commit needs another. */
+    @Test
+    void attachToAWriteWhoseClientHasLeftReportsItsAbandonment() throws SQLException {
+        client.finish(client.post("CREATE SCHEMA iceberg.abandoned"));
+        client.finish(client.post("CREATE TABLE iceberg.abandoned.t (x bigint)"));
+        String writeId = RawClient.getId(client.poll(client.post("INSERT INTO iceberg.abandoned.t VALUES 1")));
+
+        JsonNode outcome = client.finish(client.post("CALL system.runtime.attach_query('%s')".formatted(writeId)));
+
+        assertThat(outcome.at("/error/errorName").asString("no error")).isEqualTo("ABANDONED_QUERY");
+        assertThat(cluster.query("TABLE iceberg.abandoned.t")).isEmpty();
+    }
+
     @Test
     void detachedExportThatHasWaitedInTheGatewaySucceeds() {
         client.finish(client.post("CREATE SCHEMA exports.s"));
