@@ -8,3 +8,6 @@
 - **Failed attempts:** The manual first asked operators to keep the newest row, which an existing job does not do.
 - **Cost:** A copy whose ledger is empty or pruned too is not recognized.
 - **Test:** `DivergedCatalogTest.theRemovalOfOldLedgerRowsIsNoDivergence`.
+- **Purges:** The same tester found that `purge_garbage` took the expired files of a write without a row for an open write, and failed. It now also
+  reads the keys in its expiry records and in the table's earlier versions
+  (`CopiedDatabaseTest.aPurgeDoesNotTakeExpiredFilesForAnOpenWriteAfterTheLedgerIsPruned`).

@@ -68,13 +68,13 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
                                         new StorageFileIo(storage), location)
                                 .filter(table -> TableDefinitions.findOwnedDirectory(table)
                                         .isEmpty())
-                                .ifPresent(table ->
-                                        checkNoneIsEarlier(listOpenWriteFiles(table, metastore, recorder), dropTime))));
+                                .ifPresent(table -> checkNoneIsEarlier(
+                                        listOpenWriteFiles(table, collector, metastore, recorder), dropTime))));
         List<String> warnings = new ArrayList<>(collector.purgeGarbage(purge));
         calls.run(
                 ACTION,
                 () -> metastore.findTable(purge.name()).ifPresent(table -> {
-                    Map<String, Instant> files = listOpenWriteFiles(table, metastore, recorder);
+                    Map<String, Instant> files = listOpenWriteFiles(table, collector, metastore, recorder);
                     if (!files.isEmpty()) {
                         checkNoneIsEarlier(files, storage.getModificationTime(getFileAfterExpiry(table)));
                     }
@@ -109,8 +109,8 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
     }
 
     /** Returns the modification times of the data files of the writes to {@code table} that have no outcome. */
-    private static Map<String, Instant> listOpenWriteFiles(
-            TableMetadata table, Metastore metastore, GarbageRecorder recorder) {
+    private Map<String, Instant> listOpenWriteFiles(
+            TableMetadata table, IcebergCollector collector, Metastore metastore, GarbageRecorder recorder) {
         FileStorage storage = recorder.storage();
         // An older file is either an orphan or another table's.
         Instant cutoff = Instant.now().minus(RemoveOrphanFiles.MAX_WRITE_DURATION);
@@ -128,6 +128,10 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
         if (!openKeys.isEmpty()) {
             openKeys.removeAll(IcebergLocations.getWriteKeys(
                     TableFiles.list(table, new StorageFileIo(storage), true).getNormalizedLocations()));
+        }
+        // An operator may have deleted the ledger's entries of expired writes.
+        if (!openKeys.isEmpty()) {
+            openKeys.removeAll(collector.listExpiredWriteKeys(purge, table));
         }
         files.removeIf(
                 file -> !openKeys.contains(IcebergLocations.findWriteKey(file).orElseThrow()));

@@ -12,7 +12,6 @@ import dev.bobbin.connectors.iceberg.metastore.TableFiles;
 import dev.bobbin.connectors.iceberg.schema.IcebergViews;
 import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
 import dev.bobbin.filesystem.FileStorage;
-import dev.bobbin.spi.io.ParallelLoader;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -173,15 +172,9 @@ record DeletionPlanner(FileStorage storage, Consumer<String> claimCheck) {
         versions.forEach(version -> keys.addAll(ImportedFiles.getWriteKeys(version)));
         if (!keys.containsAll(IcebergLocations.getWriteKeys(Sets.filter(listing, IcebergLocations::isCommitMarker)))) {
             // Only earlier versions have the keys of expired snapshots.
-            ParallelLoader.loadAll(
-                            Stream.concat(
-                                            MetadataDirectory.getHistory(versions.getFirst()).stream(),
-                                            otherVersions.stream())
-                                    .toList(),
-                            location -> MetadataFiles.findMetadata(getIo(), location)
-                                    .map(ImportedFiles::getWriteKeys)
-                                    .orElse(Set.of()))
-                    .forEach(keys::addAll);
+            keys.addAll(ImportedFiles.readWriteKeys(
+                    getIo(),
+                    Stream.concat(MetadataDirectory.getHistory(versions.getFirst()).stream(), otherVersions.stream())));
         }
         Set<String> openKeys =
                 IcebergLocations.getWriteKeys(Sets.filter(listing, file -> file.endsWith(AttemptRecords.SUFFIX)));

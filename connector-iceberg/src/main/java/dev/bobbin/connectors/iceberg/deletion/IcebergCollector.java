@@ -11,6 +11,7 @@ import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecord.Cause;
 import dev.bobbin.connectors.iceberg.deletion.GarbageStore.Entry;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
+import dev.bobbin.connectors.iceberg.metastore.MetadataDirectory;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
@@ -279,6 +280,18 @@ public final class IcebergCollector implements GarbageCollector {
                         header -> requireNonNull(header.metadataLocation()),
                         header -> Instant.ofEpochMilli(header.epochMillis()),
                         Comparators::max));
+    }
+
+    /** Returns the keys of the committed writes that the expiries in {@code purge}, or the earlier versions of {@code table}, show. */
+    public Set<String> listExpiredWriteKeys(Purge purge, TableMetadata table) {
+        Set<String> keys = new HashSet<>();
+        purge.recordLocations().stream()
+                .flatMap(location -> store.findRecord(location).stream())
+                .filter(record -> record.cause() == Cause.EXPIRE_SNAPSHOTS)
+                .forEach(record -> keys.addAll(IcebergLocations.getWriteKeys(Set.copyOf(record.files()))));
+        keys.addAll(
+                ImportedFiles.readWriteKeys(new StorageFileIo(storage), MetadataDirectory.getHistory(table).stream()));
+        return keys;
     }
 
     /** Returns the table that was last dropped as {@code name}. */

@@ -3,12 +3,14 @@ package dev.bobbin.connectors.iceberg.deletion;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.MetadataFiles;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
+import dev.bobbin.spi.io.ParallelLoader;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.FileIO;
@@ -49,6 +51,18 @@ record ImportedFiles(TableMetadata table, FileIO io) {
                 .filter(Objects::nonNull)
                 .map(summary -> summary.get(Metastore.KEY_PROPERTY))
                 .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the keys of the snapshots in those of the metadata files at {@code locations} that are readable. */
+    static Set<String> readWriteKeys(FileIO io, Stream<String> locations) {
+        return ParallelLoader.loadAll(
+                        locations.toList(),
+                        location -> MetadataFiles.findMetadata(io, location)
+                                .map(ImportedFiles::getWriteKeys)
+                                .orElse(Set.of()))
+                .stream()
+                .flatMap(Set::stream)
                 .collect(Collectors.toSet());
     }
 

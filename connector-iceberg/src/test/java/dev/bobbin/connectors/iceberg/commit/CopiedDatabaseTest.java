@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
+import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.plan.expression.Expression;
@@ -15,6 +16,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
@@ -272,6 +278,41 @@ class CopiedDatabaseTest extends CatalogFixture {
         moved.collectGarbage();
 
         assertThat(Lakehouse.listFiles(warehouse, "")).isEmpty();
+    }
+
+    /** @param isImported whether another table keeps the expired files, after their record is gone */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPurgeDoesNotTakeExpiredFilesForAnOpenWriteAfterTheLedgerIsPruned(boolean isImported) throws Exception {
+        properties.putAll(Map.of("garbage-retention", "7d", "iceberg.add-files-procedure.enabled", "true"));
+        Lakehouse lake = Lakehouse.connect(properties);
+        Path location = warehouse.resolve("s/named");
+        lake.execute(lake.prepareCreate(
+                "u",
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of(), null, location.toString()),
+                SaveMode.FAIL,
+                createRows(0, 1)));
+        Path file = Lakehouse.listFiles(location, ".parquet").getFirst();
+        Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(10)));
+        try (Connection connection = DriverManager.getConnection(properties.get("uri"));
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("DELETE FROM bobbin_commits");
+        }
+        IcebergConnector.removeReceipts(Lakehouse.toConfiguration(properties), "lake");
+        if (isImported) {
+            lake.execute(lake.prepareCreate("flat", Lakehouse.defineTable(COLUMNS), SaveMode.FAIL, List.of()));
+            lake.execute(
+                    lake.prepareCall("add_files", "flat", Map.of("location", file.toString(), "format", "PARQUET")));
+        }
+        lake.execute(lake.prepareDelete("u", Expression.TRUE));
+        lake.execute(Write.of(lake.catalog().beginExpireSnapshots(Lakehouse.createKey(), "s", "u", Long.MAX_VALUE, 1)));
+        if (!isImported) {
+            lake.execute(lake.prepareDrop("u"));
+        }
+
+        lake.purgeGarbage("u");
+
+        assertThat(Files.exists(file)).isEqualTo(isImported);
     }
 
     private static void replaceAndDropView(Lakehouse lake) {
