@@ -6,4 +6,6 @@
 - **Fix:** The gateway puts the saved SQL into a truncated report. `RetainedTexts` counts only the time in which a gateway probes the leader.
 - **Failed attempts:** None.
 - **Cost:** The gateway parses each report that it relays. For such a user, a report that an outage of the store, a failover or a backlog delays by over 5 s can still have the truncated text, since keeping it would refuse new statements.
+- **Why it stays open:** The leader's memory is bounded and an outage of the store is not. For a user who keeps submitting, the leader must drop an uncopied text or refuse
+  statements, and statements must run without the store. Dropping only when a new statement needs the memory would pass the test, which submits none, and leave that case as it is.
 - **Test:** `GatewayHistoryTest.reportsTheSavedSqlAfterTheClusterHasTruncatedIt`, `CoordinatorMemoryTest.textsStayUntilAGatewayCouldCopyThem`. `textStaysForAGatewayThatCopiesItLate` is an expected failure.
