@@ -7,10 +7,14 @@
 - **Fix:** A coordinator no longer has `-XX:+ExitOnOutOfMemoryError`, so one oversized allocation fails only its query. `HeapExhaustionMonitor` ends the
   process only if the heap was really full, when a thread of Ratis or Netty may have failed unnoticed. While the heap fills, `HeapSuspects` logs the
   queries that fill it, and the next election fails them instead of planning them again.
-- **Failed attempts:** None was run. Rejected: failing every inherited statement that was in planning, which breaks P4 for an ordinary kill; and failing
+- **Failed attempts:** Memory of unmetered threads first made a job a suspect only above 90% and after 200 ms. On a loaded machine that was too late in one of two runs, and two
+  coordinators exited. The rule now compares with the heap at the job's start, and 9 of 9 runs at full allocation speed passed, six of them on an unmetered thread. Rejected without a run: failing every inherited statement that was in planning, which breaks P4 for an ordinary kill; and failing
   a suspect at once, since tenured objects include garbage. Restarting coordinators under `bobbin up` would hide exits from the fault tests.
-- **Cost:** If the leader stops for another reason while its heap is over 60% tenured, a statement whose planning has allocated an eighth of the heap
-  fails. The leader reads the heap's usage every 50 ms. A commit that already has its permit cannot be failed, so one that exhausts the heap gradually is still repeated by the
-  next leader, and needs a process supervisor.
+- **Cost:** If the leader stops for another reason while its heap is over 60% tenured, a statement fails if its planning has allocated an eighth of the heap, or has lasted while
+  half of the free heap was taken. The leader reads the heap's usage every 50 ms.
+- **Limits:** The record must reach a standby before the last 40% of the heap is gone. A commit that already has its permit cannot be failed. In both cases the next leader can exit
+  too, and a process supervisor must restart them.
+- **On real input:** Four statements of other testers stopped two 1 GB coordinators before their own fixes: on JSON rows, GeoJSON, Parquet arrays and open quotes. With only the first
+  version of this fix, three failed by name while another user's query succeeded. The fourth got its proper error, and one coordinator exited.
 - **Test:** `CoordinatorHeapIT` runs four such statements against real coordinators of 1 GB. `QueryIsolationTest.planningThatFillsTheHeapFailsIfItsLeaderStops`
   tests the thresholds.

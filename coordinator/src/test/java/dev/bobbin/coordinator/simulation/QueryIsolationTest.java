@@ -132,7 +132,7 @@ class QueryIsolationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.7, 0.3, true, true", "0.7, 0.3, false, false", "0.5, 0.3, true, false", "0.8, 0.1, true, false"})
+    @CsvSource({"0.7, 0.3, true, true", "0.7, 0.3, false, false", "0.5, 0.3, true, false"})
     void planningThatFillsTheHeapFailsIfItsLeaderStops(
             double tenuredFraction, double allocatedFraction, boolean leaderStops, boolean expectedToFail) {
         cluster.options.minPlanningMillis = 5000;
@@ -151,6 +151,28 @@ class QueryIsolationTest {
         assertThat(large.failure == null ? null : large.failure.name())
                 .isEqualTo(expectedToFail ? "GENERIC_INSUFFICIENT_RESOURCES" : null);
         assertThat(small.failure).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, 0.65, true", "0.5, 0.7, false", "0.5, 0.8, true"})
+    void planningDuringWhichOtherThreadsTakeHalfOfTheFreeHeapFailsIfItsLeaderStops(
+            double initialFraction, double finalFraction, boolean expectedToFail) {
+        cluster.options.minPlanningMillis = 5000;
+        SimulatedCoordinator leader = cluster.log.getLeader();
+        leader.tenuredFraction = initialFraction;
+        cluster.events.runFor(100);
+        SimulatedClient earlier = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.events.runFor(1000);
+        leader.tenuredFraction = finalFraction;
+        cluster.events.runFor(100);
+        SimulatedClient later = cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.events.runFor(1000);
+        leader.crash(true);
+
+        cluster.clients.forEach(cluster::runUntilDone);
+
+        assertThat(earlier.failure != null).isEqualTo(expectedToFail);
+        assertThat(later.failure).isNull();
     }
 
     @Test

@@ -16,11 +16,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 
 /** Stands for a defect: the lookup of a table allocates without a reservation and without a yield point, until an allocation fails. */
 public final class AllocatingConnector implements Connector {
     static final String TYPE = "allocating";
+
+    // Arrays of 1,000 bytes take up to 200 MB a second, about the rate of a parser.
+    private static final int ARRAYS_PER_PAUSE = 1000;
+    private static final long PAUSE_NANOS = 5_000_000;
 
     @Override
     public List<String> getCatalogTypes() {
@@ -67,6 +72,9 @@ public final class AllocatingConnector implements Connector {
             List<byte[]> arrays = new ArrayList<>();
             while (arrays.size() < Integer.MAX_VALUE) {
                 arrays.add(new byte[arrayBytes]);
+                if (arrays.size() % ARRAYS_PER_PAUSE == 0) {
+                    LockSupport.parkNanos(PAUSE_NANOS);
+                }
             }
         }
     }

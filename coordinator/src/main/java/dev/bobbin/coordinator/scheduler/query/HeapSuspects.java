@@ -1,10 +1,10 @@
 package dev.bobbin.coordinator.scheduler.query;
 
+import com.google.common.collect.Maps;
 import dev.bobbin.coordinator.scheduler.QueryPlanning;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.LogRecord.HeapSuspectsChanged;
 import dev.bobbin.core.id.QueryId;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +19,8 @@ public final class HeapSuspects {
 
     private static final double MIN_ALLOCATED_FRACTION = 0.125;
 
-    /** Above this fraction without such a job, the memory belongs to an unmetered thread, so every slow job and commit is a suspect. */
-    private static final double MIN_UNMETERED_TENURED_FRACTION = 0.9;
-
-    private static final long MIN_UNMETERED_JOB_MILLIS = 200;
+    /** Jobs are tracked only above this fraction, which spares an ordinary tick a pass over all queries. */
+    private static final double MIN_TRACKED_FRACTION = 0.25;
 
     /** Outlasts the exit of a process whose heap was exhausted and then freed by the job's failure. */
     private static final long RETENTION_MILLIS = 10_000;
@@ -31,11 +29,12 @@ public final class HeapSuspects {
     private final LiveQueries queries;
     private final QueryPlanning planning;
 
-    /** For each query with a job, when it was first seen above {@code MIN_TENURED_FRACTION}. */
-    private final Map<QueryRun, Long> firstSeenMillis = new HashMap<>();
+    /** For each query with a job, the lowest tenured fraction since the tick before it was first seen. */
+    private final Map<QueryRun, Double> baseFractions = new LinkedHashMap<>();
 
     private final Map<QueryRun, Long> lastSuspectedMillis = new LinkedHashMap<>();
     private List<QueryId> loggedIds = List.of();
+    private double previousFraction = 1;
 
     public HeapSuspects(LeaderContext context, LiveQueries queries, QueryPlanning planning) {
         this.context = context;
@@ -45,9 +44,8 @@ public final class HeapSuspects {
 
     public void updateSuspects() {
         double tenuredFraction = planning.getTenuredFraction();
-        if (tenuredFraction < MIN_TENURED_FRACTION) {
-            firstSeenMillis.clear();
-        } else {
+        trackJobs(tenuredFraction);
+        if (tenuredFraction >= MIN_TENURED_FRACTION) {
             selectSuspects(tenuredFraction).forEach(run -> lastSuspectedMillis.put(run, context.getMillis()));
         }
         lastSuspectedMillis
@@ -64,34 +62,36 @@ public final class HeapSuspects {
         }
     }
 
-    private List<QueryRun> selectSuspects(double tenuredFraction) {
-        Map<QueryRun, Double> allocatedFractions = new LinkedHashMap<>();
-        for (QueryRun run : queries.getAll()) {
-            if (hasJob(run)) {
-                allocatedFractions.put(run, planning.getAllocatedFraction(run.getId()));
-                firstSeenMillis.computeIfAbsent(run, _ -> context.getMillis());
-            }
+    private void trackJobs(double tenuredFraction) {
+        if (tenuredFraction < MIN_TRACKED_FRACTION) {
+            baseFractions.clear();
+        } else {
+            baseFractions.keySet().removeIf(run -> !hasJob(run));
+            queries.getAll().stream()
+                    .filter(HeapSuspects::hasJob)
+                    .forEach(run -> baseFractions.merge(run, Math.min(previousFraction, tenuredFraction), Math::min));
         }
-        firstSeenMillis.keySet().retainAll(allocatedFractions.keySet());
+        previousFraction = tenuredFraction;
+    }
+
+    /** Without a job that has allocated much itself, the memory belongs to other threads. Then each job during which half of the free heap was taken is a suspect. */
+    private List<QueryRun> selectSuspects(double tenuredFraction) {
+        Map<QueryRun, Double> allocatedFractions =
+                Maps.toMap(baseFractions.keySet(), run -> planning.getAllocatedFraction(run.getId()));
         double maxFraction = allocatedFractions.values().stream()
                 .mapToDouble(Double::doubleValue)
                 .max()
                 .orElse(0);
-        return allocatedFractions.entrySet().stream()
-                .filter(entry -> maxFraction >= MIN_ALLOCATED_FRACTION
-                        ? entry.getValue() >= maxFraction / 2
-                        : tenuredFraction >= MIN_UNMETERED_TENURED_FRACTION && hasSlowJob(entry.getKey()))
-                .map(Map.Entry::getKey)
-                .toList();
-    }
-
-    private boolean hasSlowJob(QueryRun run) {
-        return context.getMillis() - firstSeenMillis.getOrDefault(run, context.getMillis()) >= MIN_UNMETERED_JOB_MILLIS;
+        Map<QueryRun, Double> suspects = maxFraction >= MIN_ALLOCATED_FRACTION
+                ? Maps.filterValues(allocatedFractions, fraction -> fraction >= maxFraction / 2)
+                : Maps.filterValues(baseFractions, baseFraction -> tenuredFraction >= (1 + baseFraction) / 2);
+        return List.copyOf(suspects.keySet());
     }
 
     private static boolean hasJob(QueryRun run) {
-        return run.getPhase() == QueryRun.Phase.PLANNING_STATEMENT
-                || run.getPhase() == QueryRun.Phase.PLANNING_STEP
-                || run.getState().hasPreparedChange();
+        return !run.hasEnded()
+                && (run.getPhase() == QueryRun.Phase.PLANNING_STATEMENT
+                        || run.getPhase() == QueryRun.Phase.PLANNING_STEP
+                        || run.getState().hasPreparedChange());
     }
 }
