@@ -44,7 +44,7 @@ final class S3Listing implements AutoCloseable {
     }
 
     List<String> listDirectories() {
-        return listSubtree(new Subtree("", DirectoryFilter.Match.SOME)).unlistedPaths().stream()
+        return listSubtree(new Subtree("", DirectoryFilter.Match.SOME), _ -> false).unlistedPaths().stream()
                 .map(path -> path.substring(0, path.length() - 1))
                 .filter(name -> !name.isEmpty())
                 .sorted()
@@ -63,17 +63,15 @@ final class S3Listing implements AutoCloseable {
                     .filter(subtree -> subtree.match() != DirectoryFilter.Match.NONE)
                     .toList();
             List<Contents> level = ParallelLoader.loadCancellably(subtrees, MAX_CONCURRENT_REQUEST_COUNT, subtree -> {
-                Contents contents = listSubtree(subtree);
                 // The directories above the subtree were tested before it was listed.
                 int start = directory.length() + 1 + subtree.path().length();
-                contents.files().removeIf(file -> {
+                return listSubtree(subtree, file -> {
                     String path = file.location().substring(start);
                     return path.contains("/")
-                            ? !includesPath.test(path)
-                                    || ignoresFileName.test(path.substring(path.lastIndexOf('/') + 1))
-                            : !includesName.test(path) || ignoresFileName.test(path);
+                            ? includesPath.test(path)
+                                    && !ignoresFileName.test(path.substring(path.lastIndexOf('/') + 1))
+                            : includesName.test(path) && !ignoresFileName.test(path);
                 });
-                return contents;
             });
             level.forEach(contents -> files.addAll(contents.files()));
             paths = level.stream()
@@ -85,7 +83,8 @@ final class S3Listing implements AutoCloseable {
         return files;
     }
 
-    private Contents listSubtree(Subtree subtree) {
+    /** Tests the files of each page before it requests the next, since {@code includesFile} may reserve their memory. */
+    private Contents listSubtree(Subtree subtree, Predicate<FileEntry> includesFile) {
         Contents contents = new Contents(new ArrayList<>(), new ArrayList<>());
         try {
             if (subtree.match() == DirectoryFilter.Match.ALL) {
@@ -93,12 +92,12 @@ final class S3Listing implements AutoCloseable {
                         listPages(subtree.path(), null).iterator();
                 ListObjectsV2Response first = pages.next();
                 if (!shouldDivide(subtree, first)) {
-                    addPage(first, contents);
-                    pages.forEachRemaining(page -> addPage(page, contents));
+                    addPage(first, includesFile, contents);
+                    pages.forEachRemaining(page -> addPage(page, includesFile, contents));
                     return contents;
                 }
             }
-            listPages(subtree.path(), "/").forEach(page -> addPage(page, contents));
+            listPages(subtree.path(), "/").forEach(page -> addPage(page, includesFile, contents));
             // Some servers report the marker object of a directory as its own subdirectory.
             contents.unlistedPaths().removeIf(subtree.path()::equals);
             return contents;
@@ -119,16 +118,18 @@ final class S3Listing implements AutoCloseable {
                 && directoryCount <= MAX_DIRECTORIES_PER_PAGE;
     }
 
-    private void addPage(ListObjectsV2Response page, Contents contents) {
+    private void addPage(ListObjectsV2Response page, Predicate<FileEntry> includesFile, Contents contents) {
         if (isClosed) {
             throw new CancellationException("The listing of %s was abandoned".formatted(directory));
         }
         int start = root.key().length();
         for (S3Object object : page.contents()) {
             if (!object.key().endsWith("/")) {
-                contents.files()
-                        .add(new FileEntry(
-                                directory + "/" + object.key().substring(start), object.size(), object.eTag()));
+                FileEntry file =
+                        new FileEntry(directory + "/" + object.key().substring(start), object.size(), object.eTag());
+                if (includesFile.test(file)) {
+                    contents.files().add(file);
+                }
             }
         }
         page.commonPrefixes()

@@ -1,9 +1,13 @@
 package dev.bobbin.connectors.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.filesystem.DirectoryFilter;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.S3Storage;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.StoredTable;
@@ -26,6 +30,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +69,30 @@ class ObjectStorePlanningTest {
             Table local = Scans.getTable(Scans.createFilesCatalog(root.resolve("lake")), "s", "t");
 
             assertThat(listPaths(remote)).hasSize(FILE_COUNT).isEqualTo(listPaths(local));
+        }
+    }
+
+    /** A caller reserves memory when it tests a name, and may refuse the listing. */
+    @Test
+    void aRefusedNameEndsAListingBeforeItsNextPage() throws IOException {
+        try (SlowObjectStore store = new SlowObjectStore(root, 0, Duration.ZERO, 0)) {
+            AtomicInteger requestCount = new AtomicInteger();
+            store.setFaultSelector(_ -> {
+                requestCount.incrementAndGet();
+                return StoreFault.NONE;
+            });
+            FileStorage storage =
+                    new S3Storage(new S3Storage.Settings("us-east-1", store.getEndpoint(), Duration.ofMinutes(1)));
+
+            assertThatThrownBy(() -> storage.listFiles(
+                            "s3://lake/s/t/a/large",
+                            _ -> true,
+                            _ -> {
+                                throw new IllegalStateException("no memory");
+                            },
+                            DirectoryFilter.INCLUDE_ALL))
+                    .hasMessage("no memory");
+            assertThat(requestCount).hasValue(1);
         }
     }
 
