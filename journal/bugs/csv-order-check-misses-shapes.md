@@ -7,8 +7,9 @@
   minimum and a maximum.
 - **Fix:** More notations and functions are known, and `= ALL` takes the bounds of the bytes.
   The check follows each nested JSON field by its path. `CREATE TABLE AS` and a materialized view refuse such a column, because their copy would be ordinary
-  text. Month names in any language, Chinese, Japanese and Korean dates, and numbers with one common unit are recognized.
-- **Failed attempts:** None was run. Carrying the mark into the copy was rejected, since no table format has a place for it that other engines keep.
+  text. Month names in any language, and Chinese, Japanese and Korean dates are recognized.
+- **Failed attempts:** Counting a number with one common word as a quantity refused labels such as `36 months`, as an independent tester showed.
+  Carrying the mark into the copy was rejected, since no table format has a place for it that other engines keep.
 - **Limit:** No rule can recognize every notation: `20-00-00` is a sort code or a time, and `1.2.10` a version or a date, with the same bytes. A column
   with such a value is text, as its type says.
 - **Cost:** A copy that 0.4.0 made now needs a conversion, a declaration or `|| ''`.

@@ -1,7 +1,6 @@
 package dev.bobbin.formats.text;
 
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -43,10 +42,6 @@ final class LocalNotations {
                     .replace("W", "\\p{L}{3,12}\\.?"),
             Pattern.CASE_INSENSITIVE);
 
-    /** A column of these counts as numbers if all have the same unit. */
-    private static final Pattern QUANTITY =
-            Pattern.compile("-?(?:0|[1-9][\\d.,]*+|0[.,]\\d++)\\h([\\p{L}°][\\p{L}/²³]{0,11})");
-
     /** Those dates and times whose order as text is right. */
     private static final Pattern PADDED_DATE =
             Pattern.compile("\\d{4}([./])\\d\\d\\1\\d\\d(?: \\d\\d:[\\d:.]++)?|\\d\\d:[\\d:.]++");
@@ -70,7 +65,6 @@ final class LocalNotations {
     }
 
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
-    private final Set<String> units = new HashSet<>();
     private @Nullable String timestampFormat;
     private long valueCount;
     private boolean hasOrdinaryText;
@@ -85,8 +79,7 @@ final class LocalNotations {
     static boolean isOrdinaryText(String text) {
         LocalNotations notations = new LocalNotations();
         notations.addValue(text, false);
-        // Only a whole column shows whether a word after a number is a unit.
-        return notations.hasOrdinaryText || !notations.units.isEmpty();
+        return notations.hasOrdinaryText;
     }
 
     void addValue(String text, boolean isInFirstRow) {
@@ -118,10 +111,6 @@ final class LocalNotations {
             causes.add(Cause.MARKER);
         } else if (isInFirstRow && UNIT.matcher(text).matches()) {
             causes.add(Cause.FIRST_ROW);
-        } else if (QUANTITY.matcher(text).matches()) {
-            valueCount++;
-            causes.add(Cause.LOCAL_NUMBER);
-            addUnits(Set.of(QUANTITY.matcher(text).replaceFirst("$1")));
         } else {
             hasOrdinaryText = true;
         }
@@ -135,13 +124,6 @@ final class LocalNotations {
         }
     }
 
-    private void addUnits(Set<String> added) {
-        if (!hasOrdinaryText) {
-            units.addAll(added);
-            hasOrdinaryText = units.size() > 1;
-        }
-    }
-
     void addOrdinaryText() {
         hasOrdinaryText = true;
     }
@@ -150,7 +132,6 @@ final class LocalNotations {
         causes.addAll(other.causes);
         valueCount += other.valueCount;
         hasOrdinaryText |= other.hasOrdinaryText;
-        addUnits(other.units);
         addTimestampFormat(other.timestampFormat);
     }
 

@@ -14,6 +14,7 @@ import dev.bobbin.planner.logical.ComputeNode;
 import dev.bobbin.planner.logical.LogicalNode;
 import dev.bobbin.planner.logical.LogicalNodes;
 import dev.bobbin.planner.logical.ScanNode;
+import dev.bobbin.planner.logical.UnionNode;
 import dev.bobbin.spi.Table;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,6 +32,9 @@ public record ScanErrorDeferral(ColumnAllocator allocator) {
     private LogicalNode deferErrors(BarrierNode barrier, LogicalNode input) {
         if (input instanceof ComputeNode compute) {
             return compute.withInput(deferErrors(barrier, compute.input()));
+        }
+        if (input instanceof UnionNode) {
+            return input.rewriteInputs(branch -> deferErrors(barrier, branch));
         }
         BitSet deferredIds = Columns.subtract(input.getOutputIds(), LogicalNodes.getReferencedIds(input));
         List<Assignment> checks = new ArrayList<>();

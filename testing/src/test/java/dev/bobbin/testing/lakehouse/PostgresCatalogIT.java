@@ -23,9 +23,11 @@ import dev.bobbin.spi.combined.CombinedTable;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.split.SplitListing;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
+import dev.bobbin.testing.sql.LocalEngine;
 import dev.bobbin.testkit.ConnectorContract;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
@@ -108,6 +110,10 @@ class PostgresCatalogIT {
     }
 
     private static Catalogs loadCatalogs(Map<String, String> overrides) {
+        return CatalogLoader.load(Configuration.of(createSettings(overrides)));
+    }
+
+    private static Map<String, String> createSettings(Map<String, String> overrides) {
         Map<String, String> settings = new HashMap<>();
         Stream.of(
                         Map.of(
@@ -123,7 +129,7 @@ class PostgresCatalogIT {
                                 "1"),
                         overrides)
                 .forEach(entries -> entries.forEach((key, value) -> settings.put("catalog.pg." + key, value)));
-        return CatalogLoader.load(Configuration.of(settings));
+        return settings;
     }
 
     /** Returns whether the first statement has rows. */
@@ -767,6 +773,43 @@ class PostgresCatalogIT {
         assertThat(probeContracts("lower(region) = 'eu'", sql)).contains("has a value that date cannot hold");
     }
 
+    @Test
+    void anUnreadableValueOfAHiddenRowFailsNoQueryOfAUnion() throws IOException {
+        assertThat(probeUnion("(%s) WHERE lower(name) = 'ann'"))
+                .isEqualTo(executeQuery("VALUES DATE '2030-01-01'").toString());
+        assertThat(probeUnion("(%s) WHERE lower(name) = 'eve'")).contains("has a value that date cannot hold");
+    }
+
+    @Test
+    @ExpectedFailure("postgres-error-reveals-hidden-rows")
+    void anUnreadableValueOfARowThatAJoinHidesAboveAUnionFailsNoQuery() throws IOException {
+        assertThat(probeUnion("(%s) JOIN (SELECT min(name) AS name FROM pg.public.contracts) USING (name)"))
+                .isEqualTo(executeQuery("VALUES DATE '2030-01-01'").toString());
+    }
+
+    /** Returns the rows or the error of a view of a denied table. {@code source} is what follows its FROM, with a placeholder for a union. */
+    private static String probeUnion(String source) throws IOException {
+        var _ = probeContracts("true", "SELECT name FROM contracts");
+        Map<String, String> settings = new HashMap<>(createSettings(Map.of()));
+        settings.putAll(Map.of(
+                "catalog.lake.type",
+                "iceberg",
+                "catalog.lake.location",
+                Files.createTempDirectory(directory, "lake").toString()));
+        Catalogs catalogs = CatalogLoader.load(Configuration.of(settings));
+        String contracts = "SELECT name, valid_until FROM pg.public.contracts";
+        try (LocalEngine owner = new LocalEngine(catalogs, "lake", "s")) {
+            for (String sql : List.of(
+                    "CREATE SCHEMA s",
+                    "CREATE VIEW v AS SELECT valid_until FROM "
+                            + source.formatted(contracts + " UNION ALL " + contracts))) {
+                assertThat(owner.execute(sql).errorMessage()).isNullOrEmpty();
+            }
+        }
+        return probeRules(catalogs, """
+                {"user": "guest", "catalog": "pg", "access": "none"}, {"access": "write"}""", "SELECT max(valid_until) FROM lake.s.v");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"rate IS NOT NULL", "rate > 0"})
     void aComputedColumnOfAViewIsNotEvaluatedForAHiddenRow(String condition) throws IOException {
@@ -819,12 +862,15 @@ class PostgresCatalogIT {
 
     /** Returns the rows or the error of {@code sql} under {@code rules}, which a rule for all tables follows. */
     private static String probeRules(String rules, String sql) throws IOException {
+        return probeRules(loadCatalogs(Map.of()), rules, sql);
+    }
+
+    private static String probeRules(Catalogs catalogs, String rules, String sql) throws IOException {
         Path file = Files.writeString(
                 directory.resolve("rules.json"), "{\"rules\": [%s, {\"access\": \"read\"}]}".formatted(rules));
         Planner planner = new Planner(
-                loadCatalogs(Map.of()),
-                AccessRules.watch(Configuration.of(Map.of("security.access-rules-file", file.toString()))));
-        Session session = Session.of("test", "pg", "public", 0);
+                catalogs, AccessRules.watch(Configuration.of(Map.of("security.access-rules-file", file.toString()))));
+        Session session = Session.of("guest", "pg", "public", 0);
         try {
             PlannedStatement.Query query = (PlannedStatement.Query) planner.plan(sql, session);
             return bobbin.execute(query, session).rows().toString();

@@ -79,7 +79,6 @@ class TextOrderTest {
             2024-01-01T10:00:00Z~2024-01-01T10:00:00.5Z | offsets
             9. März 2024~12. Dezember 2023~1 févr. 2024 | dates
             2024年9月3日~2024年12月25日 | dates
-            9 kg~10.5 kg~1,200 kg | units
             $9.50~$1,200.00~$-  | units
             R$ 9,50~30,00-~1,20,000~9.50 EUR | units
             2024-01-01~nan~NaN~NaT~2024-05-01 | markers
@@ -115,6 +114,7 @@ class TextOrderTest {
                 "12 High Street~9 Mill Lane",
                 "12 Main~9 Elm",
                 "9A~12A",
+                "36 months~60 months",
                 "09:30~14:15",
                 "2024/04/19~2024/11/25"
             })
@@ -196,6 +196,12 @@ class TextOrderTest {
                 .isEmpty();
         writeValues("7,25~1250,5");
         assertThat(executeChange("REFRESH MATERIALIZED VIEW lake.s.copy")).contains("Cannot copy column value");
+    }
+
+    @Test
+    void copiesLabelsThatBeginWithANumber() throws IOException {
+        writeValues("6 months~36 months~60 months");
+        assertThat(executeChange("CREATE TABLE lake.s.copy AS TABLE t")).isEmpty();
     }
 
     @Test
