@@ -27,9 +27,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
@@ -37,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,6 +107,55 @@ class CatalogFaultsIT {
             connection.rollback();
             runner.execute("INSERT INTO locked VALUES 2", session);
             assertThat(runner.execute("TABLE locked", session).rows()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aCoordinatorRepeatsCommitsOfLockedRowsUntilTheUnlock(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                ExecutorService clients = Executors.newCachedThreadPool();
+                ProcessCluster cluster = ProcessCluster.start(
+                        directory.resolve("state"),
+                        "--workers=1",
+                        "--spool-nodes=2",
+                        "--set=catalog.lake.type=iceberg-jdbc",
+                        "--set=catalog.lake.uri=" + database.getUrl(),
+                        "--set=catalog.lake.jdbc.user=bobbin",
+                        "--set=catalog.lake.outage-timeout=2s",
+                        "--set=catalog.lake.location=" + directory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            executeUpdate(cluster, "CREATE SCHEMA s");
+            for (String table : List.of("a", "b", "unlocked")) {
+                executeUpdate(cluster, "CREATE TABLE %s (x integer)".formatted(table));
+            }
+            connection.setAutoCommit(false);
+            statement.execute("SELECT 1 FROM iceberg_tables WHERE table_name <> 'unlocked' FOR UPDATE");
+            List<Future<Long>> inserts = Stream.of("a", "b")
+                    .map(table ->
+                            clients.submit(() -> executeUpdate(cluster, "INSERT INTO %s VALUES 1".formatted(table))))
+                    .toList();
+
+            // Each wait ends with a lock timeout of 1 s, so 10 of them exceed the outage-timeout of at least one
+            // commit.
+            Set<String> waitingTransactions = new HashSet<>();
+            waitUntil("the commits were repeated", () -> {
+                List<String> transactions = listWaitingTransactions(statement);
+                assertThat(transactions).as("abandoned server processes wait").hasSizeLessThanOrEqualTo(2);
+                waitingTransactions.addAll(transactions);
+                return waitingTransactions.size() >= 10 || inserts.stream().anyMatch(Future::isDone);
+            });
+            assertThat(executeUpdate(cluster, "INSERT INTO unlocked VALUES 1")).isEqualTo(1);
+            assertThat(cluster.query("TABLE lake.s.unlocked")).hasSize(1);
+            assertThat(inserts).noneMatch(Future::isDone);
+
+            connection.rollback();
+            for (Future<Long> insert : inserts) {
+                assertThat(insert.get()).isEqualTo(1);
+            }
+            assertThat(cluster.query("TABLE lake.s.a")).hasSize(1);
+            assertThat(cluster.query("TABLE lake.s.b")).hasSize(1);
         }
     }
 
@@ -393,6 +445,25 @@ class CatalogFaultsIT {
         claimLocation(configuration, location);
         ClusterIdentity cluster = () -> Optional.of("c1-1");
         return new LocalQueryRunner(CatalogLoader.load(configuration, MountChecks.NONE, cluster));
+    }
+
+    private static long executeUpdate(ProcessCluster cluster, String sql) throws SQLException {
+        try (Connection connection = cluster.connect("lake", "s");
+                Statement statement = connection.createStatement()) {
+            return statement.executeLargeUpdate(sql);
+        }
+    }
+
+    private static List<String> listWaitingTransactions(Statement statement) {
+        try {
+            return ProcessCluster.readRows(
+                            statement.executeQuery("SELECT virtualtransaction FROM pg_locks WHERE NOT granted"))
+                    .stream()
+                    .map(String::valueOf)
+                    .toList();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     private static LocalQueryRunner createRunner(PostgresServer database, String schema, Path location) {
