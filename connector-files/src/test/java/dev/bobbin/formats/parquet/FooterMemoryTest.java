@@ -54,20 +54,32 @@ class FooterMemoryTest {
     }
 
     @Test
-    void largeFootersAreReadInTurn() {
+    void largeFootersOfOneStoreAreReadInTurn() {
         AtomicInteger readerCount = new AtomicInteger();
+        List<FileEntry> files = Collections.nCopies(4, new FileEntry("a.parquet", 0, ""));
+        assertThat(ParallelLoader.loadAll(
+                        files,
+                        file -> FooterMemory.loadFooter(
+                                file,
+                                Runtime.getRuntime().maxMemory() / 100,
+                                () -> countConcurrentCalls(readerCount),
+                                count -> count)))
+                .containsOnly(1);
+    }
+
+    @Test
+    void largeFootersOfAllStoresAreParsedInTurn() {
+        AtomicInteger parserCount = new AtomicInteger();
         List<FileEntry> files = IntStream.range(0, 4)
                 .mapToObj(index -> new FileEntry("s3://bucket-%d/a.parquet".formatted(index / 2), 0, ""))
                 .toList();
         assertThat(ParallelLoader.loadAll(
                         files,
                         file -> FooterMemory.loadFooter(
-                                file, Runtime.getRuntime().maxMemory() / 100, () -> 0, _ -> {
-                                    int count = readerCount.incrementAndGet();
-                                    Uninterruptibles.sleepUninterruptibly(READ_TIME);
-                                    readerCount.decrementAndGet();
-                                    return count;
-                                })))
+                                file,
+                                Runtime.getRuntime().maxMemory() / 100,
+                                () -> 0,
+                                _ -> countConcurrentCalls(parserCount))))
                 .containsOnly(1);
     }
 
@@ -109,5 +121,12 @@ class FooterMemoryTest {
             response.complete("");
             blockedReader.join();
         }
+    }
+
+    private static int countConcurrentCalls(AtomicInteger callCount) {
+        int count = callCount.incrementAndGet();
+        Uninterruptibles.sleepUninterruptibly(READ_TIME);
+        callCount.decrementAndGet();
+        return count;
     }
 }

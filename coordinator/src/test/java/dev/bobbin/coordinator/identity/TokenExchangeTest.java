@@ -16,12 +16,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenExchangeTest {
     private final List<Integer> ports = List.of(LoopbackPorts.allocatePort(), LoopbackPorts.allocatePort());
@@ -60,6 +63,27 @@ class TokenExchangeTest {
                     "the replacement has the token",
                     () -> readName("replacement").equals(originalName));
             assertThat(replacement.tokens().findName()).isEqualTo(originalName);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPeerReplacesADamagedToken(boolean isTruncated) throws IOException {
+        try (RunningNode _ = startNode(0, "first", ports.get(0))) {
+            try (RunningNode _ = startNode(1, "second", ports.get(1))) {
+                waitUntil("the peer has the token", () -> readName("second").equals(originalName));
+            }
+            Path file = root.resolve("second/cluster-token");
+            byte[] content = Files.readAllBytes(file);
+            content[content.length / 2] ^= 1;
+            Files.write(file, Arrays.copyOf(content, isTruncated ? content.length / 2 : content.length));
+            assertThat(readName("second")).isEmpty();
+
+            try (RunningNode _ = startNode(1, "second", ports.get(1))) {
+                waitUntil(
+                        "the peer has the token again", () -> readName("second").equals(originalName));
+            }
+            assertThat(readName("first")).isEqualTo(originalName);
         }
     }
 

@@ -185,6 +185,17 @@ class SpoolCapacityTest {
         assertThat(cluster.clients.getLast().status.statistics().queuedMillis()).isGreaterThan(3_600_000);
     }
 
+    @Test
+    void resultThatCannotFitFailsBeforeItFillsTheSpool() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.of(createStage(0, 1000, List.of(), 1000)));
+
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure.name()).isEqualTo("SPOOL_CAPACITY_EXCEEDED");
+        assertThat(client.status.statistics().savedTaskCount()).isLessThan(60);
+    }
+
     /** The stages are of one step, and their output is twice the capacity. */
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
