@@ -2,7 +2,6 @@ package dev.bobbin.benchmark.promise;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.process.ChildProcess;
 import java.nio.file.Path;
 import java.util.ArrayList;
