@@ -59,6 +59,7 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
     public List<String> deleteGarbage(
             IcebergCollector collector, CatalogCalls calls, Metastore metastore, GarbageRecorder recorder) {
         FileStorage storage = recorder.storage();
+        List<String> warnings = new ArrayList<>();
         // Only the record leads to a dropped table's directory, so this check precedes its removal.
         calls.run(
                 ACTION,
@@ -69,12 +70,13 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
                                 .filter(table -> TableDefinitions.findOwnedDirectory(table)
                                         .isEmpty())
                                 .ifPresent(table -> checkNoneIsEarlier(
-                                        listOpenWriteFiles(table, collector, metastore, recorder), dropTime))));
-        List<String> warnings = new ArrayList<>(collector.purgeGarbage(purge));
+                                        listOpenWriteFiles(table, collector, metastore, recorder, warnings),
+                                        dropTime))));
+        warnings.addAll(collector.purgeGarbage(purge));
         calls.run(
                 ACTION,
                 () -> metastore.findTable(purge.name()).ifPresent(table -> {
-                    Map<String, Instant> files = listOpenWriteFiles(table, collector, metastore, recorder);
+                    Map<String, Instant> files = listOpenWriteFiles(table, collector, metastore, recorder, warnings);
                     if (!files.isEmpty()) {
                         checkNoneIsEarlier(files, storage.getModificationTime(getFileAfterExpiry(table)));
                     }
@@ -110,12 +112,22 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
 
     /** Returns the modification times of the data files of the writes to {@code table} that have no outcome. */
     private Map<String, Instant> listOpenWriteFiles(
-            TableMetadata table, IcebergCollector collector, Metastore metastore, GarbageRecorder recorder) {
+            TableMetadata table,
+            IcebergCollector collector,
+            Metastore metastore,
+            GarbageRecorder recorder,
+            List<String> warnings) {
         FileStorage storage = recorder.storage();
         // An older file is either an orphan or another table's.
         Instant cutoff = Instant.now().minus(RemoveOrphanFiles.MAX_WRITE_DURATION);
         Map<String, Instant> times = Maps.filterValues(
-                Listings.listIfPermitted(storage, IcebergLocations.getDataDirectory(table)), cutoff::isBefore);
+                Listings.listIfPermitted(
+                        storage,
+                        IcebergLocations.getDataDirectory(table),
+                        directory ->
+                                warnings.add("The files of uncommitted writes may stay, because %s cannot be listed"
+                                        .formatted(directory))),
+                cutoff::isBefore);
         Set<String> listing = times.keySet();
         Set<String> files = new TreeSet<>(Sets.filter(
                 listing,

@@ -13,12 +13,13 @@ public final class Listings {
     private Listings() {}
 
     /** Like {@link FileStorage#listAllFiles}, but returns no files if the access is denied. */
-    public static Map<String, Instant> listIfPermitted(FileStorage storage, String directory) {
+    static Map<String, Instant> listIfPermitted(FileStorage storage, String directory) {
         return listIfPermitted(storage, directory, _ -> {});
     }
 
     /** @param onDenial receives {@code directory} if the access is denied or fails for good, and throws if the caller depends on its files */
-    static Map<String, Instant> listIfPermitted(FileStorage storage, String directory, Consumer<String> onDenial) {
+    public static Map<String, Instant> listIfPermitted(
+            FileStorage storage, String directory, Consumer<String> onDenial) {
         try {
             return storage.listAllFiles(directory);
         } catch (BobbinException e) {

@@ -211,6 +211,15 @@ class IncompleteEvidenceTest extends CatalogFixture {
     }
 
     @Test
+    void aPurgeReportsThatItMayNotLookForOpenWrites() {
+        assertThat(connectWithFailures("listAllFiles.*/data]", "list", new AccessDeniedException("directory"))
+                        .purgeGarbage("t"))
+                .singleElement()
+                .asString()
+                .contains("uncommitted writes may stay");
+    }
+
+    @Test
     void keepsTheFilesOfAnImporterThatIsDroppedAndRestoredDuringTheListing() throws IOException {
         createImporter(true);
         lake.execute(lake.prepareDrop("t"));
