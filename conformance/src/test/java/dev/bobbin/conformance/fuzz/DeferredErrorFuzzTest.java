@@ -215,6 +215,38 @@ class DeferredErrorFuzzTest {
                 seed);
     }
 
+    /** A last sub-query drops some or all of the invalid rows. The query must fail, or return rows that no value of theirs could change. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void severalSubqueriesNeverLoseAnError(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        String guard = chooseElement(List.of("k.valid", "(k.valid IS NOT NULL)"), random);
+        String template = Stream.generate(() -> chooseElement(CORRELATED_CONJUNCTS, random))
+                .limit(random.nextInt(1, 3))
+                .collect(Collectors.joining(
+                        " AND ",
+                        "SELECT r.id FROM (SELECT * FROM refs WHERE id < 90) r WHERE ",
+                        " AND " + chooseElement(LAST_SUBQUERIES, random)
+                                + chooseElement(List.of("", " LIMIT 90"), random)))
+                .replace("GUARD", guard)
+                .replace("ROW", "o.id");
+        String sql = template.replace("OUTER", chooseElement(VALUES.subList(0, 2), random));
+
+        StatementOutcome outcome = executeQuery(sql, seed);
+        if (outcome.errorName() != null) {
+            assertThat(guard).as("%s %s", sql, outcome.errorMessage()).isNotEqualTo("k.valid");
+            assertThat(outcome.errorName()).as(sql).isIn("INVALID_CAST_ARGUMENT", "DIVISION_BY_ZERO");
+            return;
+        }
+        for (String replacement : List.of("NULL", "2", "40")) {
+            assertThat(outcome.rows())
+                    .as(sql)
+                    .containsExactlyInAnyOrderElementsOf(
+                            executeQuery(template.replace("OUTER", "IF(r.kind = 0, " + replacement + ", r.v)"), ~seed)
+                                    .rows());
+        }
+    }
+
     private static void assertGuardDecides(List<String> queries, long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         String template = chooseJoin(queries.get((int) (seed % queries.size())), random)
