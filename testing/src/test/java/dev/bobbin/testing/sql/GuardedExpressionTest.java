@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -470,10 +471,19 @@ class GuardedExpressionTest {
 
     @Test
     void eachParsedKeyOfALongSeriesIsHashed() {
-        // The only joins with one key and a filter are those that probe with the failing rows alone.
-        assertThat(explainSeriesOfParsedKeys("kind"))
-                .doesNotContainPattern("HashJoin \\w+ on (?!expression\\S* = kind)\\S+ = \\S+ where")
-                .contains("case(not(error_of(CAST(text AS bigint)) IS NULL), kind, NULL)");
+        String plan = explainSeriesOfParsedKeys("kind");
+
+        // Each join with one key and a filter is a mark join whose key is null unless the parsed key fails.
+        assertThat(Pattern.compile("HashJoin (\\w+) on (\\S+) = \\S+ where")
+                        .matcher(plan)
+                        .results())
+                .isNotEmpty()
+                .allSatisfy(join -> {
+                    assertThat(join.group(1)).isEqualTo("LEFT_MARK");
+                    assertThat(plan)
+                            .contains(join.group(2)
+                                    + " := case(not(error_of(CAST(text AS bigint)) IS NULL), kind, NULL)");
+                });
     }
 
     @Test
