@@ -245,6 +245,58 @@ class StoreFailureTest {
         assertOnlyALaterStatementStarts(restored, queued);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @ExpectedFailure("replayed-queue-url-starts-statement")
+    void aReplayedUrlStartsNothingAfterASnapshotOnAnEmptiedCluster(boolean canceled) throws IOException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        deployment.rollBackAfter("first", List.of("store", "first"), restarted -> {
+            if (canceled) {
+                restarted.getStatus("DELETE", getNextPath(queued));
+            }
+            restarted.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+            restarted.finish(queued);
+        });
+        cluster.clearLog();
+        RawClient restored = deployment.startReadyGateway("first");
+        restored.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        restored.finish(queued);
+
+        assertThat(cluster.countStarted()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure("replayed-queue-url-starts-statement")
+    void aCancellationThatReachesNeitherTheStoreNorALeaderOutlastsItsGateway() throws SQLException {
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        JsonNode queued = cancelDuringQueueOutage(deployment.startGateway("first"), 503);
+
+        assertThat(finishWithoutFirstGateway(queued)).isEqualTo("USER_CANCELED");
+    }
+
+    @Test
+    @ExpectedFailure("new-gateway-poll-overtakes-stored-cancel")
+    void aNewGatewayThatCannotReadAStoredKillRelaysNoPollOfItsWrite() throws SQLException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient first = deployment.startReadyGateway("first");
+        JsonNode write = first.poll(first.post("INSERT"));
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        first.getStatus("DELETE", "/api/v1/queries/" + RawClient.getId(write));
+        deployment.stopGateway("first");
+        executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
+        cluster.setLeader(1);
+        AtomicInteger requestCount = deployment.getQuery(write).requestCount;
+        requestCount.set(0);
+        RawClient second = deployment.startReadyGateway("second");
+
+        assertThat(Polling.waitUntil(
+                        Duration.ofSeconds(60), () -> second.poll(write).has("nextUri") && requestCount.get() > 0))
+                .isFalse();
+    }
+
     /** The later statement leaves the queue after {@code queued}, to which a client also attaches. */
     private void assertOnlyALaterStatementStarts(RawClient client, JsonNode queued) {
         client.finish(client.post("pages 2"));
