@@ -154,7 +154,7 @@ class QueryIsolationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.1, 0.65, true", "0.5, 0.7, false", "0.5, 0.8, true"})
+    @CsvSource({"0.1, 0.65, true", "0.5, 0.7, false", "0.5, 0.8, true", "0.9, 0.99, false"})
     void planningDuringWhichOtherThreadsTakeHalfOfTheFreeHeapFailsIfItsLeaderStops(
             double initialFraction, double finalFraction, boolean expectedToFail) {
         cluster.options.minPlanningMillis = 5000;

@@ -74,7 +74,7 @@ public final class HeapSuspects {
         previousFraction = tenuredFraction;
     }
 
-    /** Without a job that has allocated much itself, the memory belongs to other threads. Then each job during which half of the free heap was taken is a suspect. */
+    /** Without a job that has allocated much itself, the memory belongs to other threads. Then each job during which half of the free heap, and at least {@code MIN_ALLOCATED_FRACTION}, was taken is a suspect. */
     private List<QueryRun> selectSuspects(double tenuredFraction) {
         Map<QueryRun, Double> allocatedFractions =
                 Maps.toMap(baseFractions.keySet(), run -> planning.getAllocatedFraction(run.getId()));
@@ -84,7 +84,10 @@ public final class HeapSuspects {
                 .orElse(0);
         Map<QueryRun, Double> suspects = maxFraction >= MIN_ALLOCATED_FRACTION
                 ? Maps.filterValues(allocatedFractions, fraction -> fraction >= maxFraction / 2)
-                : Maps.filterValues(baseFractions, baseFraction -> tenuredFraction >= (1 + baseFraction) / 2);
+                : Maps.filterValues(
+                        baseFractions,
+                        baseFraction -> tenuredFraction - baseFraction
+                                >= Math.max(MIN_ALLOCATED_FRACTION, (1 - baseFraction) / 2));
         return List.copyOf(suspects.keySet());
     }
 
