@@ -22,8 +22,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -294,6 +296,23 @@ class NodeLifecycleTest extends SpoolTestBase {
 
         cluster.sendCommand(0, new ReplaceLog(1, 101));
         assertThat(listInventory(0, 1)).isEmpty();
+    }
+
+    /** The timeout includes the default {@code spool.file-reuse-time}. */
+    @Test
+    void filesOfDeletedObjectsDoNotStay() throws IOException {
+        SavedObject object = LARGE.write(cluster, 0);
+        Path file = findLargestFile(0);
+        cluster.sendCommand(0, new DeleteObjects(1, List.of(object.attemptId())));
+        Polling.requireWithin(
+                Duration.ofSeconds(50),
+                "the file is deleted, and not only renamed",
+                () -> getUsedBytes(0) == 0
+                        && Files.notExists(file)
+                        && Arrays.stream(Objects.requireNonNull(
+                                        cluster.getDirectory(0).toFile().list()))
+                                .noneMatch(name -> name.endsWith(".free")));
+        assertThat(Files.size(findLargestFile(0))).isLessThan(100);
     }
 
     @Test
