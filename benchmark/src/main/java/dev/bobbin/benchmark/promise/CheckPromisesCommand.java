@@ -13,6 +13,7 @@ import dev.bobbin.benchmark.promise.load.Clients;
 import dev.bobbin.benchmark.promise.load.DurationConverter;
 import dev.bobbin.benchmark.promise.load.LoadGenerator;
 import dev.bobbin.benchmark.promise.load.LoadOptions;
+import dev.bobbin.cli.support.CommandException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -93,6 +94,17 @@ public final class CheckPromisesCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException, ExecutionException, SQLException {
         load.validate();
         faults.validate(load);
+        if (!servers.isEmpty() && (load.hasResumeClients() || load.needsObjectStore())) {
+            throw new CommandException(
+                    "--resume-clients, --export-clients and --undrop-clients cannot be combined with --server");
+        }
+        // The nodes inherit the environment, and would otherwise look for credentials in profiles and metadata
+        // services.
+        if (load.needsObjectStore()
+                && (System.getenv("AWS_ACCESS_KEY_ID") == null || System.getenv("AWS_SECRET_ACCESS_KEY") == null)) {
+            throw new CommandException(
+                    "--export-clients and --undrop-clients need AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, with any values");
+        }
         History history = servers.isEmpty() ? new LocalRun(this, getOutput()).recordHistory() : recordRemoteHistory();
         List<Violation> violations = findViolations(history);
         getOutput().println("seed: " + seed);

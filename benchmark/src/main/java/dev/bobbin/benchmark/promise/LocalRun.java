@@ -5,17 +5,18 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.benchmark.promise.deployment.Deployment;
 import dev.bobbin.benchmark.promise.deployment.ElectionMonitor;
 import dev.bobbin.benchmark.promise.deployment.FaultSchedule;
+import dev.bobbin.benchmark.promise.deployment.FaultyObjectStore;
 import dev.bobbin.benchmark.promise.deployment.FileDamage;
 import dev.bobbin.benchmark.promise.deployment.GrowthCheck;
 import dev.bobbin.benchmark.promise.deployment.IdleCheck;
 import dev.bobbin.benchmark.promise.deployment.ResourceUsage;
+import dev.bobbin.benchmark.promise.history.Audit;
 import dev.bobbin.benchmark.promise.history.Fault;
 import dev.bobbin.benchmark.promise.history.FaultKind;
 import dev.bobbin.benchmark.promise.history.History;
 import dev.bobbin.benchmark.promise.history.Interval;
 import dev.bobbin.benchmark.promise.history.Observation;
 import dev.bobbin.benchmark.promise.history.ReferenceAnswer;
-import dev.bobbin.benchmark.promise.history.TableAudit;
 import dev.bobbin.benchmark.promise.load.BackgroundThreads;
 import dev.bobbin.benchmark.promise.load.Clients;
 import dev.bobbin.benchmark.promise.load.InsertTable;
@@ -55,8 +56,6 @@ final class LocalRun {
             "--set",
             "query.detached-result-retention=1m",
             "--set",
-            "query.resume-retention=30s",
-            "--set",
             "query.client-timeout=2m",
             "--set",
             "query.clean-up-delay=" + CLEAN_UP_DELAY.toSeconds() + "s");
@@ -75,11 +74,12 @@ final class LocalRun {
     private final PrintWriter log;
     private final Path groupsFile;
     private final Path damagedWarehouse;
+    private final Path storeDirectory;
     private final List<ReferenceAnswer> references = new ArrayList<>();
     private final List<Observation> observations = new ArrayList<>();
     private final List<Fault> faults = new CopyOnWriteArrayList<>();
     private final List<String> problems = new ArrayList<>();
-    private final List<TableAudit> tableAudits = new ArrayList<>();
+    private final List<Audit> audits = new ArrayList<>();
     private final List<ResourceUsage> samples = new ArrayList<>();
     private @Nullable SpanningQuery spanningQuery;
 
@@ -90,6 +90,7 @@ final class LocalRun {
         this.options = options;
         this.log = log;
         this.groupsFile = options.stateDirectory.toAbsolutePath().resolve("resource-groups.json");
+        this.storeDirectory = options.stateDirectory.toAbsolutePath().resolve("object-store");
         this.damagedWarehouse =
                 options.stateDirectory.toAbsolutePath().resolve("damaged-warehouse-" + System.currentTimeMillis());
     }
@@ -97,8 +98,16 @@ final class LocalRun {
     History recordHistory() throws IOException, InterruptedException, ExecutionException, SQLException {
         writeResourceGroups(List.of(SpanningQuery.USER));
         collectReferences();
-        try (Deployment deployment = startDeployment(FAULTY_DEPLOYMENT_OPTIONS, List.of())) {
+        try (FaultyObjectStore objectStore = options.load.needsObjectStore()
+                        ? new FaultyObjectStore(options.stateDirectory.toAbsolutePath(), storeDirectory, options.seed)
+                        : null;
+                Deployment deployment = startDeployment(
+                        FAULTY_DEPLOYMENT_OPTIONS,
+                        objectStore == null ? List.of() : objectStore.createCatalogOptions())) {
             deployment.prepare(options.faults);
+            if (objectStore != null) {
+                deployment.attachObjectStore(objectStore);
+            }
             ResourceUsage startUsage;
             try (Clients clients = options.load.openClients(List.of(deployment.getUri()), log)) {
                 LoadGenerator load = new LoadGenerator(options.load, clients);
@@ -106,13 +115,12 @@ final class LocalRun {
                 Polling.waitUntil(RELEASE_TIMEOUT, () -> deployment.measureSpoolBytes() == 0);
                 startUsage = ResourceUsage.measure(deployment);
                 runLoad(deployment, clients, load);
-                if (options.load.hasWriters()) {
-                    auditTable(load.getTable());
-                }
+                problems.addAll(load.killCheckpoints(observations));
+                auditTables(load);
             }
             awaitRelease(deployment, startUsage);
         }
-        return new History(references, observations, faults, problems, tableAudits);
+        return new History(references, observations, faults, problems, audits);
     }
 
     private void collectReferences() throws IOException, InterruptedException {
@@ -227,14 +235,22 @@ final class LocalRun {
     }
 
     /** The files of losing attempts may stay until the second clean-up. */
-    private void auditTable(InsertTable table) throws IOException, SQLException, InterruptedException {
-        tableAudits.add(table.auditTable());
-        if (options.load.merges) {
-            // The files of earlier snapshots hold further copies of updated and compacted rows.
-            table.deleteReplacedFiles();
+    private void auditTables(LoadGenerator load) throws IOException, SQLException, InterruptedException {
+        InsertTable table = load.getTable();
+        if (options.load.hasWriters()) {
+            audits.add(table.auditTable());
+            if (options.load.merges) {
+                // The files of earlier snapshots hold further copies of updated and compacted rows.
+                table.deleteReplacedFiles();
+            }
         }
-        Thread.sleep(CLEAN_UP_DELAY.multipliedBy(2));
-        tableAudits.add(table.auditFiles(options.stateDirectory));
+        if (options.load.hasWriters() || options.load.needsObjectStore()) {
+            Thread.sleep(CLEAN_UP_DELAY.multipliedBy(2));
+        }
+        if (options.load.hasWriters()) {
+            audits.add(table.auditFiles(options.stateDirectory));
+        }
+        audits.addAll(load.collectAudits(storeDirectory));
     }
 
     private void awaitRelease(Deployment deployment, ResourceUsage startUsage) {
@@ -275,6 +291,9 @@ final class LocalRun {
         upOptions.addAll(defaults);
         if (options.load.hasExtremeClients()) {
             upOptions.addAll(List.of("--set", "worker.max-spill-size=512MB"));
+        }
+        if (options.load.hasResumeClients()) {
+            upOptions.addAll(List.of("--set", "query.resume-min-task-time=0s"));
         }
         if (options.faults.damagesFiles(options.load)) {
             upOptions.addAll(FileDamage.createCatalogOptions(damagedWarehouse));

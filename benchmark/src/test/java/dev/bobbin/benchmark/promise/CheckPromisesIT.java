@@ -36,7 +36,25 @@ class CheckPromisesIT {
         assertThat(findViolations(arguments)).isEmpty();
     }
 
-    /** Runs a check with four faults, and returns the report's lines of violations. */
+    @Test
+    void resumesExportsAndUndropsHoldWhileCommitsPauseAndTheObjectStoreFails(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        List<String> arguments = new ArrayList<>(List.of("--state-dir", directory.toString()));
+        // A pause of 6 s outlasts the election, so the successor repeats the commit before the paused leader continues
+        // it.
+        arguments.addAll(List.of("--seed", "1", "--fault-count", "8", "--outage", "6s", "--clients", "0"));
+        arguments.addAll(List.of("--resume-clients", "1", "--export-clients", "1", "--undrop-clients", "1"));
+        // The think time makes the number of statements, whose outcomes the heaps still hold at the end, independent of
+        // the cores.
+        arguments.addAll(List.of("--think-time", "2s"));
+        arguments.addAll(
+                List.of("--faults", "pause_before_commit,pause_during_commit,pause_after_commit,fail_object_store"));
+        arguments.addAll(List.of("--", "--workers", "2", "--worker-threads", "1"));
+
+        assertThat(findViolations(arguments)).isEmpty();
+    }
+
+    /** Runs a check with {@code --fault-count}, and returns the report's lines of violations. */
     static List<String> findViolations(List<String> arguments) {
         StringWriter output = new StringWriter();
 
@@ -51,7 +69,7 @@ class CheckPromisesIT {
                 report.lines().filter(line -> line.startsWith("VIOLATION ")).toList();
         assertThat(report)
                 .contains("violations: " + violations.size() + " ")
-                .contains("faults: 4")
+                .contains("faults: " + arguments.get(arguments.indexOf("--fault-count") + 1) + " ")
                 .containsPattern("finished=[1-9]");
         assertThat(exitCode).isEqualTo(violations.isEmpty() ? 0 : 1);
         return violations;

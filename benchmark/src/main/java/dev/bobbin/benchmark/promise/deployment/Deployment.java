@@ -28,6 +28,7 @@ public final class Deployment implements AutoCloseable {
     private final CommitBreakpoint breakpoint;
     private final Thread stopHook = new Thread(this::stopProxy);
     private @Nullable ProxiedGateways proxy;
+    private @Nullable FaultyObjectStore objectStore;
 
     public Deployment(Path stateDirectory, List<String> upOptions) throws IOException {
         breakpoint = new CommitBreakpoint(stateDirectory.toAbsolutePath().resolve("breakpoints"));
@@ -60,6 +61,20 @@ public final class Deployment implements AutoCloseable {
                 restart(node, false);
             }
         }
+    }
+
+    /** The nodes must have started with the store's catalog options. */
+    public void attachObjectStore(FaultyObjectStore store) {
+        objectStore = store;
+        getNodes(Role.COORDINATOR).stream()
+                .map(LocalNode::cluster)
+                .filter(Objects::nonNull)
+                .distinct()
+                .forEach(cluster -> FaultyObjectStore.claimWarehouse(processes.awaitLeader(cluster)));
+    }
+
+    FaultyObjectStore getObjectStore() {
+        return Objects.requireNonNull(objectStore, "objectStore");
     }
 
     PacketFilter createPacketFilter() {

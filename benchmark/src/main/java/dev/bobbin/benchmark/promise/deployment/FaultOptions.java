@@ -23,7 +23,7 @@ public final class FaultOptions {
             arity = "0..1",
             paramLabel = "KIND",
             description =
-                    "Of ${COMPLETION-CANDIDATES} (default: all but fill_*, stall_*, partition_*, *_commit, lose_cluster and rolling_restart; without a value: none).")
+                    "Of ${COMPLETION-CANDIDATES} (default: all but fill_*, stall_*, partition_*, *_commit, fail_object_store, lose_cluster and rolling_restart; without a value: none).")
     @Nullable
     List<FaultKind> kinds;
 
@@ -120,8 +120,11 @@ public final class FaultOptions {
             if (needsProxy(kind) && haproxyConfiguration == null) {
                 throw new CommandException("--faults " + kind + " needs --haproxy");
             }
-            if (needsWriters(kind) && !load.hasWriters()) {
+            if (needsWriters(kind) && !load.hasWriters() && !load.needsObjectStore()) {
                 throw new CommandException("--faults " + kind + " needs --writers");
+            }
+            if (kind == FaultKind.FAIL_OBJECT_STORE && !load.needsObjectStore()) {
+                throw new CommandException("--faults " + kind + " needs --export-clients or --undrop-clients");
             }
             if (kind.getAction() == Action.FILL_DISK && spoolDiskSize == null) {
                 throw new CommandException("--faults " + kind + " needs --spool-disk");
@@ -133,10 +136,14 @@ public final class FaultOptions {
     public List<List<FaultKind>> groupKinds() {
         List<FaultKind> selected = listKinds();
         Stream<List<FaultKind>> groups = overlap
-                ? Stream.of(Role.values())
-                        .map(role -> selected.stream()
-                                .filter(kind -> findRole(kind).equals(Optional.of(role)))
-                                .toList())
+                ? Stream.concat(
+                        Stream.of(Role.values())
+                                .map(role -> selected.stream()
+                                        .filter(kind -> findRole(kind).equals(Optional.of(role)))
+                                        .toList()),
+                        Stream.of(selected.stream()
+                                .filter(FaultKind.FAIL_OBJECT_STORE::equals)
+                                .toList()))
                 : Stream.of(selected);
         return groups.filter(group -> !group.isEmpty()).toList();
     }
@@ -156,6 +163,7 @@ public final class FaultOptions {
                 && kind.getAction() != Action.STALL_DISK
                 && !kind.getAction().isPartition()
                 && kind != FaultKind.FILL_SPOOL
+                && kind != FaultKind.FAIL_OBJECT_STORE
                 && kind != FaultKind.LOSE_CLUSTER
                 && kind != FaultKind.ROLLING_RESTART;
     }
@@ -180,7 +188,7 @@ public final class FaultOptions {
                     QUORUM,
                     ALL_COORDINATORS -> Optional.of(Role.COORDINATOR);
             case GATEWAY, ALL_GATEWAYS -> Optional.of(Role.GATEWAY);
-            case RACK, ALL_NODES -> Optional.empty();
+            case RACK, ALL_NODES, OBJECT_STORE -> Optional.empty();
         };
     }
 }

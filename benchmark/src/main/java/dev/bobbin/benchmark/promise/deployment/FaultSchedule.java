@@ -80,7 +80,7 @@ public record FaultSchedule(
         String drawnCluster = Objects.requireNonNull(
                 pickOne(deployment.getNodes(COORDINATOR)).getFirst().cluster());
         List<LocalNode> nodes = pickNodes(kind, drawnCluster);
-        injectFault(kind, Objects.requireNonNullElse(nodes.getFirst().cluster(), drawnCluster), nodes, outage);
+        injectFault(kind, nodes.stream().findFirst().map(LocalNode::cluster).orElse(drawnCluster), nodes, outage);
     }
 
     private void injectFault(FaultKind kind, String cluster, List<LocalNode> nodes, Duration outage)
@@ -137,6 +137,7 @@ public record FaultSchedule(
             case GATEWAY -> pickOne(deployment.getNodes(GATEWAY));
             case ALL_GATEWAYS -> deployment.getNodes(GATEWAY);
             case ALL_NODES -> deployment.getNodes();
+            case OBJECT_STORE -> List.of();
         };
     }
 

@@ -84,6 +84,7 @@ record NodeFaultInjector(
                 killGatewaysInResponse();
                 deployment.getProxy().getStore().start();
             }
+            case FAIL_REQUESTS -> deployment.getObjectStore().failRequests(outage);
             case STALL_DISK -> stallDisk();
             case PARTITION_TO_SPOOL -> partitionNetwork(nodes, deployment.getNodes(Role.SPOOL));
             case PARTITION_TO_COORDINATORS -> partitionNetwork(nodes, deployment.getNodes(Role.COORDINATOR));

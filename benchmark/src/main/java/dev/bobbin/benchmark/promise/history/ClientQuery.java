@@ -1,6 +1,7 @@
 package dev.bobbin.benchmark.promise.history;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -40,8 +41,13 @@ public record ClientQuery(
         return name.equals("short_aggregate");
     }
 
-    boolean changesTable() {
-        return sql.startsWith("INSERT ") || canConflict();
+    /** The call that resumes an INSERT has the name of that statement. */
+    public boolean changesTable() {
+        return sql.startsWith("INSERT ") || name.equals("insert") || isCreateTableAs() || canConflict();
+    }
+
+    private boolean isCreateTableAs() {
+        return sql.startsWith("CREATE TABLE ") && sql.contains(" AS ");
     }
 
     /** Returns whether the statement replaces rows or files, so that a concurrent commit can fail it. */
@@ -55,7 +61,10 @@ public record ClientQuery(
 
     /** Returns false for a statement that only changes a catalog. */
     boolean needsTasks() {
-        return !sql.startsWith("CREATE SCHEMA ") && !sql.startsWith("DROP TABLE ");
+        return !sql.startsWith("CREATE SCHEMA ")
+                && !sql.startsWith("DROP TABLE ")
+                && (!sql.startsWith("CREATE TABLE ") || isCreateTableAs())
+                && !sql.matches("CALL \\w+\\.system\\..*");
     }
 
     public ClientQuery withUser(String newUser) {
@@ -66,6 +75,12 @@ public record ClientQuery(
     public ClientQuery withCall(String procedureName, String argument) {
         String call = "CALL system.runtime.%s('%s')".formatted(procedureName, argument.replace("'", "''"));
         return new ClientQuery(name, user, call, sessionProperties, timeout, allowedErrorNames);
+    }
+
+    public ClientQuery withSessionProperty(String property, String value) {
+        Map<String, String> properties = new HashMap<>(sessionProperties);
+        properties.put(property, value);
+        return new ClientQuery(name, user, sql, Map.copyOf(properties), timeout, allowedErrorNames);
     }
 
     public ClientQuery withTimeout(Duration newTimeout) {

@@ -58,7 +58,8 @@ public enum FaultKind {
     PARTITION_WORKER_TO_SPOOL(Action.PARTITION_TO_SPOOL, Target.WORKER),
     PARTITION_LEADER_TO_STANDBYS(Action.PARTITION_TO_COORDINATORS, Target.LEADER),
     PARTITION_TO_LEADER(Action.PARTITION_INBOUND, Target.LEADER),
-    PARTITION_TO_SPOOL_NODE(Action.PARTITION_INBOUND, Target.SPOOL);
+    PARTITION_TO_SPOOL_NODE(Action.PARTITION_INBOUND, Target.SPOOL),
+    FAIL_OBJECT_STORE(Action.FAIL_REQUESTS, Target.OBJECT_STORE);
 
     /** A node that is killed starts again after the outage. */
     public enum Action {
@@ -95,14 +96,16 @@ public enum FaultKind {
         /** Drops the packets of the connections that the node opens to coordinators. */
         PARTITION_TO_COORDINATORS,
         /** Drops the packets of the RPC connections that other nodes open to the node. */
-        PARTITION_INBOUND;
+        PARTITION_INBOUND,
+        /** Throttles, fails, resets or truncates every request. */
+        FAIL_REQUESTS;
 
         public boolean isPartition() {
             return this == PARTITION_TO_SPOOL || this == PARTITION_TO_COORDINATORS || this == PARTITION_INBOUND;
         }
     }
 
-    /** All but the gateways and {@link #ALL_NODES} are nodes of one cluster. */
+    /** All but the gateways, {@link #ALL_NODES} and {@link #OBJECT_STORE} are nodes of one cluster. */
     public enum Target {
         WORKER,
         SPOOL,
@@ -121,7 +124,8 @@ public enum FaultKind {
         RACK,
         GATEWAY,
         ALL_GATEWAYS,
-        ALL_NODES
+        ALL_NODES,
+        OBJECT_STORE
     }
 
     private final Action action;

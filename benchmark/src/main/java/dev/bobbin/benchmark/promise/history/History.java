@@ -6,14 +6,14 @@ import java.util.List;
  * The record of one run.
  *
  * @param recoveryProblems nodes that did not recover, and resources that were not released
- * @param tableAudits the contents of the table that the INSERTs wrote, by each way of reading it
+ * @param audits the contents of the written tables, by each way of reading them, and the resumes and undrops
  */
 public record History(
         List<ReferenceAnswer> references,
         List<Observation> observations,
         List<Fault> faults,
         List<String> recoveryProblems,
-        List<TableAudit> tableAudits) {
+        List<Audit> audits) {
     /** Returns the faults of the observation's cluster while its query was live. */
     List<Fault> listFaultsDuring(Observation observation) {
         return faults.stream()

@@ -51,7 +51,7 @@ public final class HistoryReport {
                 out.println(target + ": " + times);
             }
         }
-        history.tableAudits().forEach(audit -> out.println(audit.describe()));
+        history.audits().forEach(audit -> out.println(audit.describe()));
         out.printf("faults: %d %s%n", history.faults().size(), countBy(history.faults().stream(), Fault::kind));
         violations.forEach(violation -> out.printf("VIOLATION %s %s%n", violation.promise(), violation.description()));
         out.printf("violations: %d %s%n", violations.size(), countBy(violations.stream(), Violation::promise));

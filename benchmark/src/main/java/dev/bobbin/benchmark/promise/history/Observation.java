@@ -40,7 +40,16 @@ public record Observation(
     public record PageFetch(String path, String queryId, Answer rows) {}
 
     public boolean hasConflict() {
-        return error != null && error.name().equals("TRANSACTION_CONFLICT");
+        return hasError("TRANSACTION_CONFLICT");
+    }
+
+    public boolean hasError(String errorName) {
+        return error != null && error.name().equals(errorName);
+    }
+
+    /** Returns whether the error names the call that resumes this query. */
+    public boolean hasCheckpoint() {
+        return error != null && error.message().contains("CALL system.runtime.resume_query(");
     }
 
     public Observation withAttempts(AttemptAudit audit) {

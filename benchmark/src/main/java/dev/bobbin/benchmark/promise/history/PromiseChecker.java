@@ -53,7 +53,7 @@ public final class PromiseChecker {
         checker.checkStarvation();
         checker.checkCoverage();
         history.recoveryProblems().forEach(problem -> checker.violations.add(new Violation(Promise.RECOVERY, problem)));
-        history.tableAudits().forEach(audit -> checker.violations.addAll(audit.findViolations()));
+        history.audits().forEach(audit -> checker.violations.addAll(audit.findViolations()));
         return checker.violations;
     }
 

@@ -9,16 +9,23 @@ import java.util.Objects;
 import java.util.TreeSet;
 
 /**
- * The INSERTs into one table, each of one batch of rows, and what a reader found of each batch afterwards.
+ * The statements that each add one batch of rows, as an INSERT, an export or an undrop does, and what a reader found of each batch afterwards.
  *
  * @param reader names the way in which the rows were read
  */
 public record TableAudit(
-        String reader, Map<Long, Observation> insertsByBatch, Content expected, Map<Long, Content> foundByBatch) {
+        String reader, Map<Long, Observation> insertsByBatch, Content expected, Map<Long, Content> foundByBatch)
+        implements Audit {
     /** The rows of one batch. */
-    public record Content(long rowCount, long distinctKeyCount, long keySum) {}
+    public record Content(long rowCount, long distinctKeyCount, long keySum) {
+        public Content add(Content other) {
+            return new Content(
+                    rowCount + other.rowCount, distinctKeyCount + other.distinctKeyCount, keySum + other.keySum);
+        }
+    }
 
-    List<Violation> findViolations() {
+    @Override
+    public List<Violation> findViolations() {
         List<Violation> violations = new ArrayList<>();
         for (long batch : new TreeSet<>(Sets.union(insertsByBatch.keySet(), foundByBatch.keySet()))) {
             Observation insert = insertsByBatch.get(batch);
@@ -40,8 +47,9 @@ public record TableAudit(
         return violations;
     }
 
-    String describe() {
-        return "%s: %d batches of %d INSERTs, of which %d succeeded"
+    @Override
+    public String describe() {
+        return "%s: %d batches of %d statements, of which %d succeeded"
                 .formatted(
                         reader,
                         foundByBatch.size(),

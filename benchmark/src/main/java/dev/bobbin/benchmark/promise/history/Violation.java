@@ -13,8 +13,12 @@ public record Violation(Promise promise, String description) {
         P4,
         /** A failure has a named error, follows the whole retry budget, and delivers no row. */
         P5,
-        /** An INSERT's rows are in the table once if it succeeded, and otherwise nowhere. */
+        /** The rows of an INSERT, an export or an undrop are in the table once if it succeeded, and otherwise nowhere. */
         WRITE,
+        /** A statement that reached its time limit keeps its saved tasks, and exactly one call continues from them. */
+        RESUME,
+        /** A dropped table can be restored until a purge deletes it. */
+        UNDROP,
         /** The case of P4 that is a known issue: a gateway's kill without a proxy fails no request of a stock client. */
         GATEWAY_KILL,
         /** Every node recovers, and ended queries hold no resource. */

@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -84,6 +85,14 @@ public final class Clients implements AutoCloseable {
             log.printf("%s: %s%n", observation.describe(), observation.error());
         }
         return addAttempts(observation);
+    }
+
+    /** Runs a statement that is not part of the history. */
+    void executeStatement(String sql) throws SQLException {
+        try (Connection connection = openJdbcConnection();
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
     }
 
     Connection openJdbcConnection() throws SQLException {

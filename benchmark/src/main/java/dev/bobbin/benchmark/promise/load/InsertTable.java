@@ -7,22 +7,16 @@ import dev.bobbin.benchmark.promise.history.Observation;
 import dev.bobbin.benchmark.promise.history.PromiseChecker;
 import dev.bobbin.benchmark.promise.history.ReferenceAnswer;
 import dev.bobbin.benchmark.promise.history.TableAudit;
-import dev.bobbin.benchmark.promise.history.TableAudit.Content;
 import dev.bobbin.benchmark.promise.load.ProtocolClient.Behavior;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** A partitioned Iceberg table, into which each INSERT writes the same keys under a new batch number. */
@@ -31,15 +25,12 @@ public final class InsertTable {
     private static final String MERGE_NAME = "merge";
     private static final String OPTIMIZE_NAME = "optimize";
     private static final String SCHEMA = "iceberg.promise_check";
-    private static final long ROW_COUNT = 15_000;
-    private static final Content EXPECTED = new Content(ROW_COUNT, ROW_COUNT, ROW_COUNT * (ROW_COUNT + 1) / 2);
 
     private final Clients clients;
     /** The catalog may still have the table of an earlier deployment. */
     private final String name = "batches_" + System.currentTimeMillis();
 
-    private final AtomicLong batchCount = new AtomicLong();
-    private final Map<Long, Observation> insertsByBatch = new ConcurrentHashMap<>();
+    private final Batches batches = new Batches();
 
     InsertTable(Clients clients) {
         this.clients = clients;
@@ -47,8 +38,8 @@ public final class InsertTable {
 
     static List<ReferenceAnswer> listReferences() {
         return Stream.of(
-                        ReferenceAnswer.createForAllClients(QUERY_NAME, Answer.ofValue(ROW_COUNT)),
-                        ReferenceAnswer.createForAllClients(MERGE_NAME, Answer.ofValue(2 * ROW_COUNT)),
+                        ReferenceAnswer.createForAllClients(QUERY_NAME, Answer.ofValue(Batches.ROW_COUNT)),
+                        ReferenceAnswer.createForAllClients(MERGE_NAME, Answer.ofValue(2 * Batches.ROW_COUNT)),
                         ReferenceAnswer.createForAllClients(OPTIMIZE_NAME, new Answer.Builder().build()))
                 .flatMap(List::stream)
                 .toList();
@@ -65,13 +56,18 @@ public final class InsertTable {
     }
 
     Observation insertBatch(ClientKind kind, Behavior behavior) throws InterruptedException {
-        long batch = batchCount.incrementAndGet();
+        long batch = batches.takeBatch();
+        return batches.recordOutcome(batch, clients.observeQuery(kind, createInsert(batch), behavior));
+    }
+
+    Batches getBatches() {
+        return batches;
+    }
+
+    ClientQuery createInsert(long batch) {
         String sql = "INSERT INTO %s.%s SELECT %d, c_custkey, c_custkey %% 3 FROM tpch.\"sf0.1\".customer"
                 .formatted(SCHEMA, name, batch);
-        Observation observation = clients.observeQuery(
-                kind, ClientQuery.create(QUERY_NAME, sql, Map.of("max_task_input_size", "16kB")), behavior);
-        insertsByBatch.put(batch, observation);
-        return observation;
+        return ClientQuery.create(QUERY_NAME, sql, Map.of("max_task_input_size", "16kB"));
     }
 
     /**
@@ -79,14 +75,14 @@ public final class InsertTable {
      * batch matches no row, so the audit finds it twice if a submission that reported a conflict has committed.
      */
     List<Observation> mergeBatch(ClientKind kind, Behavior behavior) throws InterruptedException {
-        long batch = batchCount.incrementAndGet();
+        long batch = batches.takeBatch();
         String sql = """
     MERGE INTO %s.%s t USING (SELECT batch, c_custkey AS id FROM tpch."sf0.1".customer, (VALUES 1, %d) b(batch)) s
     ON t.batch = s.batch AND t.id = s.id AND s.batch = 1 WHEN MATCHED THEN UPDATE SET id = t.id %% %d + 1
-    WHEN NOT MATCHED THEN INSERT VALUES (s.batch, s.id, s.id %% 3)""".formatted(SCHEMA, name, batch, ROW_COUNT);
+    WHEN NOT MATCHED THEN INSERT VALUES (s.batch, s.id, s.id %% 3)""".formatted(SCHEMA, name, batch, Batches.ROW_COUNT);
         List<Observation> submissions =
                 observeUntilNoConflict(kind, ClientQuery.create(MERGE_NAME, sql, Map.of()), behavior);
-        insertsByBatch.put(batch, submissions.getLast());
+        batches.recordOutcome(batch, submissions.getLast());
         return submissions;
     }
 
@@ -121,35 +117,18 @@ public final class InsertTable {
 
     public TableAudit auditTable() throws SQLException {
         try (Connection connection = clients.openJdbcConnection()) {
-            return readAudit("the table", connection, SCHEMA + "." + name);
+            return batches.auditRelations("the table", connection, List.of(SCHEMA + "." + name));
         }
     }
 
-    /** Reads every Parquet file in the table's directory with DuckDB, so that a file that no snapshot lists adds rows. */
     public TableAudit auditFiles(Path stateDirectory) throws IOException, SQLException {
         try (Stream<Path> directories = Files.find(
-                        stateDirectory.resolve("warehouse"),
-                        3,
-                        (path, _) -> path.getFileName().toString().startsWith(name));
-                Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
+                stateDirectory.resolve("warehouse"),
+                3,
+                (path, _) -> path.getFileName().toString().startsWith(name))) {
             Path directory =
                     directories.findFirst().orElseThrow(() -> new IOException("No directory of table " + name));
-            return readAudit(
-                    "the data files",
-                    connection,
-                    "read_parquet('%s/**/*.parquet', union_by_name = true)".formatted(directory));
+            return batches.auditFiles("the data files", List.of(directory));
         }
-    }
-
-    private TableAudit readAudit(String reader, Connection connection, String relation) throws SQLException {
-        Map<Long, Content> contents = new HashMap<>();
-        try (Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery(
-                        "SELECT batch, count(*), count(DISTINCT id), sum(id) FROM %s GROUP BY 1".formatted(relation))) {
-            while (rows.next()) {
-                contents.put(rows.getLong(1), new Content(rows.getLong(2), rows.getLong(3), rows.getLong(4)));
-            }
-        }
-        return new TableAudit(reader, Map.copyOf(insertsByBatch), EXPECTED, contents);
     }
 }

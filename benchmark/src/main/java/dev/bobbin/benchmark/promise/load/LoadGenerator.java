@@ -2,12 +2,14 @@ package dev.bobbin.benchmark.promise.load;
 
 import dev.bobbin.benchmark.promise.history.Answer;
 import dev.bobbin.benchmark.promise.history.AttemptAudit;
+import dev.bobbin.benchmark.promise.history.Audit;
 import dev.bobbin.benchmark.promise.history.ClientKind;
 import dev.bobbin.benchmark.promise.history.ClientQuery;
 import dev.bobbin.benchmark.promise.history.Observation;
 import dev.bobbin.benchmark.promise.history.ReferenceAnswer;
 import dev.bobbin.benchmark.promise.load.ProtocolClient.Behavior;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,10 +40,17 @@ public final class LoadGenerator {
     private final Queue<Future<Boolean>> threads = new ConcurrentLinkedQueue<>();
     private final Set<ReferenceAnswer> extremeReferences = ConcurrentHashMap.newKeySet();
     private final InsertTable table;
+    private final ResumedQueries resumedQueries;
+    private final ExportTables exports;
+    private final DroppedBatches droppedBatches;
     private volatile boolean stopping;
 
     private interface ClientAction {
         void run(SplittableRandom random) throws InterruptedException;
+    }
+
+    private interface Statements {
+        List<Observation> observe(ClientKind kind, SplittableRandom random) throws InterruptedException;
     }
 
     /** Finds what still computes in a deployment that has no query. */
@@ -53,6 +62,9 @@ public final class LoadGenerator {
         this.options = options;
         this.clients = clients;
         this.table = new InsertTable(clients);
+        this.resumedQueries = new ResumedQueries(clients, table);
+        this.exports = new ExportTables(clients);
+        this.droppedBatches = new DroppedBatches(clients);
     }
 
     /** Runs each query once with each kind of client. No fault may occur meanwhile. */
@@ -73,6 +85,9 @@ public final class LoadGenerator {
             references.addAll(ChecksumQuery.createJoin(options.longScaleFactor).computeReferences());
         }
         references.addAll(InsertTable.listReferences());
+        references.addAll(Batches.listReadReferences());
+        references.addAll(ExportTables.listReferences());
+        references.addAll(DroppedBatches.listReferences());
         return references;
     }
 
@@ -87,6 +102,14 @@ public final class LoadGenerator {
         }
         if (options.extremeClientCount > 0) {
             runExtremeQuery(ExtremeQuery.createWarmUp());
+        }
+        if (options.exportClientCount > 0) {
+            exports.createSchema();
+            observations.addAll(exports.exportBatch(ClientKind.HTTP, Behavior.READ_ONCE));
+        }
+        if (options.undropClientCount > 0) {
+            droppedBatches.createSchema();
+            observations.addAll(droppedBatches.dropAndRestoreBatch(new SplittableRandom(0)));
         }
     }
 
@@ -121,6 +144,15 @@ public final class LoadGenerator {
                 waitThinkTime(writerRandom);
             });
         }
+        startClients(options.resumeClientCount, random, (kind, _) -> resumedQueries.resumeReadAndWrite(kind));
+        startClients(
+                options.exportClientCount,
+                random,
+                (kind, clientRandom) -> exports.exportBatch(kind, pickBehavior(clientRandom)));
+        startClients(
+                options.undropClientCount,
+                random,
+                (_, clientRandom) -> droppedBatches.dropAndRestoreBatch(clientRandom));
         for (int index = 0; index < options.extremeClientCount; index++) {
             startLoop(
                     random,
@@ -197,6 +229,42 @@ public final class LoadGenerator {
         return List.copyOf(extremeReferences);
     }
 
+    /** Returns the audits of the resumes, exports and undrops. The object store serves {@code storeDirectory}. */
+    public List<Audit> collectAudits(Path storeDirectory) throws IOException, SQLException {
+        List<Audit> audits = new ArrayList<>();
+        if (options.hasResumeClients()) {
+            audits.add(resumedQueries.createAudit());
+        }
+        if (options.exportClientCount > 0) {
+            audits.addAll(exports.auditExports(storeDirectory));
+        }
+        if (options.undropClientCount > 0) {
+            audits.addAll(droppedBatches.auditUndrops(storeDirectory));
+        }
+        return audits;
+    }
+
+    /**
+     * Ends the checkpoints that clients were told of and did not resume, and describes the calls that failed. Any other checkpoint stays
+     * in the spool, which is a violation.
+     */
+    public List<String> killCheckpoints(List<Observation> ended) throws InterruptedException {
+        List<String> problems = new ArrayList<>();
+        for (Observation failed : ended) {
+            if (failed.hasCheckpoint() && !resumedQueries.isResumed(failed)) {
+                Observation kill = clients.observeQuery(
+                        ClientKind.HTTP,
+                        ClientQuery.create("kill", "", Map.of())
+                                .withUser(failed.query().user())
+                                .withCall("kill_query", failed.queryIds().getLast()));
+                if (kill.error() != null) {
+                    problems.add("cannot end the checkpoint of %s: %s".formatted(failed.describe(), kill.error()));
+                }
+            }
+        }
+        return problems;
+    }
+
     public InsertTable getTable() {
         return table;
     }
@@ -213,6 +281,9 @@ public final class LoadGenerator {
         }
         if (options.shortQueryRate > 0 || !options.shortClientKinds.isEmpty()) {
             workload.addAll(options.shortQueries);
+        }
+        if (options.hasResumeClients()) {
+            workload.add(ResumedQueries.READ);
         }
         if (options.burstQueryCount > 0) {
             workload.add(WorkloadQuery.SHORT_AGGREGATE);
@@ -281,6 +352,17 @@ public final class LoadGenerator {
                     random,
                     _ -> observations.add(
                             clients.observeQuery(ClientKind.HTTP, query, Behavior.holdFirstPage(phaseLength))));
+        }
+    }
+
+    /** Each client picks a kind of client for each round of {@code statements}. */
+    private void startClients(int clientCount, SplittableRandom random, Statements statements) {
+        for (int index = 0; index < clientCount; index++) {
+            startLoop(random, clientRandom -> {
+                observations.addAll(
+                        statements.observe(pickRandomly(options.getClientKinds(), clientRandom), clientRandom));
+                waitThinkTime(clientRandom);
+            });
         }
     }
 

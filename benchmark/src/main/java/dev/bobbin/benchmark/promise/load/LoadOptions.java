@@ -117,12 +117,41 @@ public final class LoadOptions {
             description = "Clients that start each query with submit_query and read it with attach_query (default: 0).")
     int detachedClientCount;
 
+    @Option(
+            names = "--resume-clients",
+            paramLabel = "N",
+            description =
+                    "Clients whose reads and INSERTs reach a time limit, and are continued with resume_query (default: 0).")
+    int resumeClientCount;
+
+    @Option(
+            names = "--export-clients",
+            paramLabel = "N",
+            description = "Clients that export tables to an object store (default: 0).")
+    int exportClientCount;
+
+    @Option(
+            names = "--undrop-clients",
+            paramLabel = "N",
+            description =
+                    "Clients that drop tables in an object store, and call undrop_table and purge_garbage (default: 0).")
+    int undropClientCount;
+
+    public boolean hasResumeClients() {
+        return resumeClientCount > 0;
+    }
+
+    public boolean needsObjectStore() {
+        return exportClientCount > 0 || undropClientCount > 0;
+    }
+
     public boolean hasExtremeClients() {
         return extremeClientCount > 0;
     }
 
+    /** Returns whether a client writes to the {@link InsertTable}. */
     public boolean hasWriters() {
-        return writerCount > 0;
+        return writerCount > 0 || resumeClientCount > 0;
     }
 
     /** Returns the users that a resource group must limit to one attempt each. */
@@ -139,6 +168,9 @@ public final class LoadOptions {
                 + burstQueryCount
                 + extremeClientCount
                 + detachedClientCount
+                + resumeClientCount
+                + exportClientCount
+                + undropClientCount
                 + shortClientKinds.size();
     }
 
@@ -147,12 +179,15 @@ public final class LoadOptions {
                 || writerCount < 0
                 || extremeClientCount < 0
                 || detachedClientCount < 0
+                || resumeClientCount < 0
+                || exportClientCount < 0
+                || undropClientCount < 0
                 || longQueryCount < 0
                 || burstQueryCount < 0
                 || shortQueryRate < 0
                 || (countConcurrentClients() == 0 && shortQueryRate == 0)) {
             throw new CommandException(
-                    "Expected no negative and one positive value among --clients, --extreme-clients, --detached-clients, --writers, --long-queries, --burst and --rate");
+                    "Expected no negative and one positive value among --clients, --*-clients, --writers, --long-queries, --burst and --rate");
         }
         if (userCount < 1 || longScaleFactor < 1) {
             throw new CommandException("Expected at least 1 for --users and --long-scale");

@@ -67,14 +67,14 @@ record ProtocolClient(GatewayConnection connection, ClientQuery query, Recorder 
                                     query.user(),
                                     path,
                                     HttpRequest.newBuilder().DELETE(),
-                                    isWrite() ? Set.of(204, 409) : Set.of(204))
+                                    query.changesTable() ? Set.of(204, 409) : Set.of(204))
                             .statusCode();
                 }
                 response = poll(path);
                 recordStatus(response);
                 if (behavior.cancelPollIndex() >= 0
                         && pollIndex >= behavior.cancelPollIndex()
-                        && contradictsCancel(response, behavior, cancelStatus)) {
+                        && contradictsCancel(query, response, behavior, cancelStatus)) {
                     recorder.recordCancel(CancellationOutcome.IGNORED);
                 }
                 if (!response.path("data").isEmpty()) {
@@ -104,7 +104,7 @@ record ProtocolClient(GatewayConnection connection, ClientQuery query, Recorder 
     }
 
     /** After a cancel, a leader may report only an error, a result that was already saved, or after status 409 a commit. */
-    private boolean contradictsCancel(JsonNode response, Behavior behavior, int cancelStatus) {
+    static boolean contradictsCancel(ClientQuery query, JsonNode response, Behavior behavior, int cancelStatus) {
         if (cancelStatus == 409 && response.at("/error/errorName").asString("").equals("USER_CANCELED")) {
             return true;
         }
@@ -113,17 +113,13 @@ record ProtocolClient(GatewayConnection connection, ClientQuery query, Recorder 
             return false;
         }
         int savedTaskCount = statistics.required("completedSplits").asInt();
-        boolean committing = isWrite()
+        boolean committing = query.changesTable()
                 && savedTaskCount > 0
                 && savedTaskCount == statistics.required("totalSplits").asInt();
         // A query starts at its first poll.
         return behavior.cancelPollIndex() == 0
-                || (isWrite() && cancelStatus == 204 && response.has("columns"))
+                || (query.changesTable() && cancelStatus == 204 && response.has("columns"))
                 || !(response.has("columns") || committing);
-    }
-
-    private boolean isWrite() {
-        return query.sql().startsWith("INSERT") || query.sql().startsWith("MERGE");
     }
 
     private void holdPage(String path, Duration holdTime) throws IOException, InterruptedException {
