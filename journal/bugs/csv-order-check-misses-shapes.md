@@ -10,7 +10,7 @@
   text. Month names in any language, and Chinese, Japanese and Korean dates are recognized.
 - **Failed attempts:** Counting a number with one common word as a quantity refused labels such as `36 months`, as an independent tester showed.
   Carrying the mark into the copy was rejected, since no table format has a place for it that other engines keep.
-- **Limit:** No rule can recognize every notation: `20-00-00` is a sort code or a time, and `1.2.10` a version or a date, with the same bytes. A column
+- **Still open:** No rule can recognize every notation: `20-00-00` is a sort code or a time, and `1.2.10` a version or a date, with the same bytes. A column
   with such a value is text, as its type says.
 - **Cost:** A copy that 0.4.0 made now needs a conversion, a declaration or `|| ''`.
-- **Test:** `TextOrderTest`.
+- **Test:** `TextOrderTest`, whose `refusesTheOrderOfAnUnrecognizedNotation` is expected to fail.

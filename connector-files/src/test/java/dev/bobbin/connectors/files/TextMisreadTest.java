@@ -216,7 +216,15 @@ class TextMisreadTest extends TextTableFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"n/a~9~10", "9~n/a", "7,25~1250,5", "31.12.2023~19.04.2024"})
+    @ValueSource(
+            strings = {
+                "n/a~9~10",
+                "9~n/a",
+                "7,25~1250,5",
+                "31.12.2023~19.04.2024",
+                "10:30~9:15",
+                "2024-01-01T10:00:00+02:00~2024-01-01T09:00:00Z"
+            })
     void refusesLateValuesThatWouldBeOrderedAsText(String values) throws IOException {
         writeFile("a.csv", "id;note\n" + "1;\n".repeat(50_000) + "2;" + values.replace("~", "\n2;") + "\n");
         assertThatThrownBy(this::readRows).hasMessageContainingAll("column note", "_schema.json");
@@ -226,5 +234,12 @@ class TextMisreadTest extends TextTableFixture {
     void readsLateTextThatBeginsWithANumber() throws IOException {
         writeFile("a.csv", "id,note\n" + "1,\n".repeat(50_000) + "2,3 days\n3,12 Main\n");
         assertThat(formatRows()).endsWith("2,3 days~3,12 Main");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2024-01-01T10:00:00Z~2024-01-02T09:00:00Z", "10:30~09:15", "2024/04/19~2024/11/25"})
+    void readsLateValuesWhoseOrderAsTextIsRight(String values) throws IOException {
+        writeFile("a.csv", "id,note\n" + "1,\n".repeat(50_000) + "2," + values.replace("~", "\n2,") + "\n");
+        assertThat(formatRows()).endsWith("2," + values.replace("~", "~2,"));
     }
 }

@@ -56,6 +56,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     /** The columns without a sampled value in which the file has ordinary text, so that no later value changes their type. */
     private final Set<String> textColumns = new HashSet<>();
 
+    /** The values that this range has had in the other columns without a sampled value. */
+    private final Map<String, LocalNotations> lateNotations = new HashMap<>();
+
     /** By cell index, whether the first rows have a number whose point cannot group digits. */
     private final Map<Integer, Boolean> decimalPointsByIndex = new HashMap<>();
 
@@ -170,6 +173,27 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             }
             return false;
         }
+    }
+
+    /** Returns false if {@code text} would have given its column, which has no sampled value, another type or an order error. */
+    private boolean acceptsLateValue(String name, int index, String text) {
+        if (text.isEmpty() || nullValues.contains(text)) {
+            return true;
+        }
+        if (!isOrdinaryText(text)) {
+            LocalNotations notations = lateNotations.computeIfAbsent(name, _ -> new LocalNotations());
+            notations.addValue(text, false);
+            if (!notations.mayBeMisordered()
+                    && (LocalNotations.isMarker(text)
+                            || TypeInference.inferType(List.of(text)) instanceof VarcharType)) {
+                return true;
+            }
+            if (!hasOrdinaryText(index)) {
+                return false;
+            }
+        }
+        textColumns.add(name);
+        return true;
     }
 
     private boolean isOrdinaryText(String text) {
@@ -475,15 +499,8 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
             }
             requireUnambiguous(column, index, text);
             if (column.type() == SimpleType.UNKNOWN) {
-                String stripped = text.strip();
-                if (!textColumns.contains(column.name())
-                        && !stripped.isEmpty()
-                        && !nullValues.contains(stripped)
-                        && !LocalNotations.isMarker(stripped)) {
-                    if (!isOrdinaryText(stripped) && !hasOrdinaryText(index)) {
-                        throw createError(column.describeMismatch(column.type(), cell));
-                    }
-                    textColumns.add(column.name());
+                if (!textColumns.contains(column.name()) && !acceptsLateValue(column.name(), index, text.strip())) {
+                    throw createError(column.describeMismatch(column.type(), cell));
                 }
                 return Value.of(text);
             }

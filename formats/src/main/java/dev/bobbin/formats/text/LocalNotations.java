@@ -124,6 +124,11 @@ final class LocalNotations {
         }
     }
 
+    /** Returns whether the values so far are numbers or dates whose order as text can differ from their own. */
+    boolean mayBeMisordered() {
+        return !hasOrdinaryText && valueCount > 0 && !causes.isEmpty();
+    }
+
     void addOrdinaryText() {
         hasOrdinaryText = true;
     }

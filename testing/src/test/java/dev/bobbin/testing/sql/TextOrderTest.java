@@ -9,6 +9,7 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.spi.registry.CatalogLoader;
+import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -196,6 +197,13 @@ class TextOrderTest {
                 .isEmpty();
         writeValues("7,25~1250,5");
         assertThat(executeChange("REFRESH MATERIALIZED VIEW lake.s.copy")).contains("Cannot copy column value");
+    }
+
+    @Test
+    @ExpectedFailure("csv-order-check-misses-shapes")
+    void refusesTheOrderOfAnUnrecognizedNotation() throws IOException {
+        writeValues("9 kg~12 kg");
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining("Cannot order");
     }
 
     @Test
