@@ -192,10 +192,11 @@ public final class PointerMetastore implements Metastore {
                 .filter(location -> warehouse.findRelativePath(location).isPresent());
     }
 
-    /** A metadata file is at {@code SCHEMA/TABLE/metadata/FILE}. */
+    /** A metadata file is at {@code SCHEMA/TABLE/metadata/FILE}. The ledger also has the drops of the database's other catalogs. */
     @Override
     public Set<String> listSchemaDirectories() {
         return store.listDroppedLocations().stream()
+                .filter(this::hasWriterTag)
                 .map(file -> IcebergLocations.getParent(IcebergLocations.getParent(IcebergLocations.getParent(file))))
                 .collect(Collectors.toSet());
     }

@@ -218,6 +218,27 @@ class ChangedCatalogTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
     }
 
+    @Test
+    void aPurgeDoesNotListTheStorageOfAnotherCatalogInItsDatabase() throws IOException {
+        assumeTrue(server == null, "A REST catalog has no ledger");
+        Map<String, String> settings = new HashMap<>(properties);
+        settings.putAll(Map.of(
+                "jdbc.catalog-name",
+                "sibling",
+                "location",
+                Files.createDirectory(root.resolve("sibling")).toString()));
+        Lakehouse sibling = Lakehouse.connect(settings);
+        sibling.createSchema("s");
+        sibling.execute(sibling.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
+        sibling.execute(sibling.prepareDrop("u"));
+        lake.execute(lake.prepareDrop("t"));
+
+        connectWithFailures("listAllFiles.*/sibling/.*", "list", new IOException("unreachable"))
+                .purgeGarbage("t");
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
     /** Release 0.3.0 reads the property as the library does. */
     @Test
     void aProgramThatReadsNoListsDeletesNoFileOfARegisteredTable() throws IOException {
