@@ -11,3 +11,5 @@
 - **Purges:** The same tester found that `purge_garbage` took the expired files of a write without a row for an open write, and failed. It now also
   reads the keys in its expiry records and in the table's earlier versions
   (`CopiedDatabaseTest.aPurgeDoesNotTakeExpiredFilesForAnOpenWriteAfterTheLedgerIsPruned`).
+- **Still open:** A reader of the fix showed that loss with a clone of an empty ledger. `CopiedDatabaseTest.aCopyOfAnEmptyLedgerKeepsTheOriginalsFiles` is
+  expected to fail. The first version caught it, and stopped every pruned catalog. Untried: keep the last key in a table that operators do not prune.

@@ -224,6 +224,24 @@ class CopiedDatabaseTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
     }
 
+    /** The copy's own entries are all newer than the original's receipt, as they are after the deletion of old entries. */
+    @Test
+    @ExpectedFailure("pruned-ledger-stops-garbage")
+    void aCopyOfAnEmptyLedgerKeepsTheOriginalsFiles() throws Exception {
+        first.createSchema("later");
+        try (Connection connection = DriverManager.getConnection(properties.get("uri"));
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate("DELETE FROM bobbin_commits");
+            statement.executeUpdate("DELETE FROM iceberg_namespace_properties WHERE namespace = 'later'");
+            first.commit(first.prepareDrop("t"), Lakehouse.LEADER);
+            statement.executeUpdate("UPDATE bobbin_commits SET committed_at = datetime('now', '+1 day')");
+        }
+
+        first.collectGarbage();
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
     /** The clone even has the original's cluster identity. */
     @Test
     void aCloneOfTheWholeDeploymentKeepsTheOriginalsFiles() throws IOException {
