@@ -147,6 +147,36 @@ class ResultRetentionTest {
     }
 
     @ParameterizedTest
+    @CsvSource({", 4", ", 2", "maxSpoolSizePerUser, 4"})
+    void laterResultsStayWithinTheQuotaWhileALargerOneWaits(String groupProperty, int megabytes) throws IOException {
+        SimulatedCluster cluster = startWithQuota(groupProperty);
+        createResult(cluster, "user", 40, false);
+        SimulatedClient large = cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 20, List.of(0), 1000).withOutputBytes(MEGABYTE)));
+        cluster.events.runFor(10_000);
+        QuerySpec later = QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 1, List.of(0), 10).withOutputBytes(megabytes * MEGABYTE / 2));
+
+        SimulatedClient client = cluster.submit(later);
+        for (int index = 0; index < 400 && !large.isDone(); index++) {
+            cluster.events.runFor(500);
+            client = client.isDone() ? cluster.submit(later) : client;
+            // After 2 minutes, idle results leave the quota and keep their pages.
+            if (index < 200) {
+                assertThat(cluster.getLeaderStatus().spoolUsedBytes()).isLessThan(110 * MEGABYTE);
+            }
+        }
+
+        assertThat(large.isDone()).isTrue();
+        if (megabytes > 3) {
+            cluster.runUntilDone(client);
+            assertThat(cluster.clients).extracting(each -> each.failure).containsOnlyNulls();
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pagesThatAClientHasReadPastStayWhenSpaceIsShort(boolean quota) throws IOException {
         SimulatedCluster cluster = quota ? startWithQuota(null) : SimulatedCluster.start(options);

@@ -4,7 +4,8 @@ import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -14,11 +15,18 @@ import java.util.function.Supplier;
  * Their pages cannot be freed earlier, since a client may fetch any token again.
  */
 final class QuotaWaits {
-    private final LeaderContext context;
-    private final EndedQueries endedQueries;
-    private final Map<QueryRun, Long> startMillisByRun = new HashMap<>();
+    /** A query that holds at most this fraction of the spool passes those that wait. */
+    private static final double MAX_PASSING_FRACTION = 0.01;
 
-    QuotaWaits(LeaderContext context, EndedQueries endedQueries) {
+    private final LeaderContext context;
+    private final SpoolCapacity capacity;
+    private final EndedQueries endedQueries;
+
+    /** The start of each query's first wait within the timeout, in that order. */
+    private final Map<QueryRun, Long> startMillisByRun = new LinkedHashMap<>();
+
+    QuotaWaits(LeaderContext context, EndedQueries endedQueries, SpoolCapacity capacity) {
+        this.capacity = capacity;
         this.context = context;
         this.endedQueries = endedQueries;
     }
@@ -42,12 +50,38 @@ final class QuotaWaits {
     /** Starts the query's timeout, which ends the wait for a result that keeps getting requests. */
     boolean mayWait(QueryRun run, Predicate<QueryOwner> owners, long missingBytes) {
         return endedQueries.sumReadResultBytes(owners) >= missingBytes
-                && context.getMillis() - startMillisByRun.computeIfAbsent(run, _ -> context.getMillis())
-                        < EndedQueries.READ_RESULT_IDLE_MILLIS
-                                + context.getSettings().spoolSpaceTimeoutMillis();
+                && !hasTimedOut(startMillisByRun.computeIfAbsent(run, _ -> context.getMillis()));
+    }
+
+    /** Returns the running queries of {@code owners} that began to wait before {@code run}. They keep that priority until their timeout. */
+    List<QueryRun> listPredecessors(QueryRun run, Predicate<QueryOwner> owners) {
+        return startMillisByRun.entrySet().stream()
+                .takeWhile(wait -> wait.getKey() != run)
+                .filter(wait -> !hasTimedOut(wait.getValue()))
+                .map(Map.Entry::getKey)
+                .filter(other -> other.isAdmitted() && owners.test(QueryOwner.of(other.getState())))
+                .toList();
+    }
+
+    /** Suspends the query if it has a predecessor, whose space its {@code ownBytes} would take, and returns whether it did. */
+    boolean waitBehindPredecessors(QueryRun run, Predicate<QueryOwner> owners, long ownBytes) {
+        boolean mustWait = ownBytes > MAX_PASSING_FRACTION * capacity.getCapacityBytes()
+                && !listPredecessors(run, owners).isEmpty();
+        if (mustWait) {
+            run.startWaiting(QueryRun.WaitCause.SPOOL_QUOTA, "the spool quota, behind an earlier query");
+        }
+        return mustWait;
     }
 
     void removeEndedWaits() {
-        startMillisByRun.keySet().removeIf(run -> run.hasEnded() || !run.isWaiting());
+        startMillisByRun
+                .entrySet()
+                .removeIf(wait -> wait.getKey().hasEnded()
+                        || (hasTimedOut(wait.getValue()) && !wait.getKey().isWaiting()));
+    }
+
+    private boolean hasTimedOut(long startMillis) {
+        return context.getMillis() - startMillis
+                >= EndedQueries.READ_RESULT_IDLE_MILLIS + context.getSettings().spoolSpaceTimeoutMillis();
     }
 }

@@ -9,6 +9,7 @@ import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.Query;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 
@@ -35,7 +36,13 @@ record ResultQuota(
         long ownBytes = getResultBytes(run) + unloggedBytes;
         String user = QueryOwner.of(run.getState()).user();
         Predicate<QueryOwner> isUser = owner -> owner.user().equals(user);
+        if (waits.waitBehindPredecessors(run, isUser, ownBytes)) {
+            return;
+        }
+        // A small result passes the waiting ones, but must fit the limit without them.
+        List<QueryRun> predecessors = waits.listPredecessors(run, isUser);
         LongSummaryStatistics otherBytes = queries.getRunning().stream()
+                .filter(other -> !predecessors.contains(other))
                 .filter(other -> other != run && isUser.test(QueryOwner.of(other.getState())) && writesResult(other))
                 .mapToLong(ResultQuota::getResultBytes)
                 .summaryStatistics();

@@ -47,7 +47,7 @@ public final class SpoolQuotas {
         this.queries = queries;
         this.endedQueries = endedQueries;
         this.capacity = capacity;
-        waits = new QuotaWaits(context, endedQueries);
+        waits = new QuotaWaits(context, endedQueries, capacity);
         resultQuota = new ResultQuota(context, queries, endedQueries, capacity, waits);
     }
 
@@ -70,6 +70,7 @@ public final class SpoolQuotas {
                 .distinct()
                 .toList()) {
             streamRuns(quota)
+                    .filter(run -> !waits.waitBehindPredecessors(run, quota::covers, SpoolCapacity.getNeededBytes(run)))
                     .max(Comparator.comparingLong(SpoolCapacity::getNeededBytes))
                     .ifPresent(largest -> enforceQuota(quota, largest, 0));
         }
@@ -108,7 +109,8 @@ public final class SpoolQuotas {
         resultQuota.checkResult(run, unloggedBytes);
         long ownBytes = SpoolCapacity.getNeededBytes(run) + unloggedBytes;
         for (Quota quota : listQuotas(run)) {
-            if (streamRuns(quota).allMatch(other -> SpoolCapacity.getNeededBytes(other) <= ownBytes)) {
+            if (!waits.waitBehindPredecessors(run, quota::covers, ownBytes)
+                    && streamRuns(quota).allMatch(other -> SpoolCapacity.getNeededBytes(other) <= ownBytes)) {
                 enforceQuota(quota, run, unloggedBytes);
             }
         }
