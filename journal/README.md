@@ -135,6 +135,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Promise check](promise-check.md)
 - [The long promise checks](long-promise-checks.md)
 - [Four loosened checks are strict again](strict-checks-restored.md)
+- [The checks that release 0.4.0 loosened](review-of-loosened-checks.md)
 - [Fault tests that cannot race with their query](deterministic-fault-tests.md)
 - [Oracles for the query fuzzer](query-fuzzer.md)
 - [Testing for the bugs of other engines](bugs-of-other-engines.md)
