@@ -131,7 +131,7 @@ public final class CheckPromisesCommand implements Callable<Integer> {
 
     private History recordRemoteHistory() throws IOException, InterruptedException, ExecutionException, SQLException {
         try (Clients clients = load.openClients(servers, getOutput())) {
-            LoadGenerator generator = new LoadGenerator(load, clients);
+            LoadGenerator generator = new LoadGenerator(load, clients, getHoldFile());
             List<ReferenceAnswer> references = new ArrayList<>(generator.collectReferences());
             generator.warmUp();
             startLoad(generator, new SplittableRandom(seed));
@@ -145,6 +145,10 @@ public final class CheckPromisesCommand implements Callable<Integer> {
                     List.of(),
                     load.hasWriters() ? List.of(generator.getTable().auditTable()) : List.of());
         }
+    }
+
+    Path getHoldFile() {
+        return stateDirectory.toAbsolutePath().resolve("hold");
     }
 
     private PrintWriter getOutput() {

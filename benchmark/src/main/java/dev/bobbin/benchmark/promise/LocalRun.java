@@ -110,7 +110,7 @@ final class LocalRun {
             }
             ResourceUsage startUsage;
             try (Clients clients = options.load.openClients(List.of(deployment.getUri()), log)) {
-                LoadGenerator load = new LoadGenerator(options.load, clients);
+                LoadGenerator load = new LoadGenerator(options.load, clients, options.getHoldFile());
                 load.warmUp();
                 Polling.waitUntil(RELEASE_TIMEOUT, () -> deployment.measureSpoolBytes() == 0);
                 startUsage = ResourceUsage.measure(deployment);
@@ -126,7 +126,7 @@ final class LocalRun {
     private void collectReferences() throws IOException, InterruptedException {
         try (Deployment deployment = startDeployment(List.of(), REFERENCE_DEPLOYMENT_OPTIONS);
                 Clients clients = options.load.openClients(List.of(deployment.getUri()), log)) {
-            references.addAll(new LoadGenerator(options.load, clients).collectReferences());
+            references.addAll(new LoadGenerator(options.load, clients, options.getHoldFile()).collectReferences());
             if (options.faults.hasSpanningQuery()) {
                 spanningQuery = SpanningQuery.calibrate(clients, options.duration);
                 references.addAll(spanningQuery.computeReferences());
@@ -294,6 +294,8 @@ final class LocalRun {
         }
         if (options.load.hasResumeClients()) {
             upOptions.addAll(List.of("--set", "query.resume-min-task-time=0s"));
+            upOptions.addAll(List.of("--set", "fault-injection.hold-file=" + options.getHoldFile()));
+            Files.deleteIfExists(options.getHoldFile());
         }
         if (options.faults.damagesFiles(options.load)) {
             upOptions.addAll(FileDamage.createCatalogOptions(damagedWarehouse));

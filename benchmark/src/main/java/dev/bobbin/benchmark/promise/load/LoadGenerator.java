@@ -58,11 +58,12 @@ public final class LoadGenerator {
         List<String> findBusyThreads() throws IOException, InterruptedException;
     }
 
-    public LoadGenerator(LoadOptions options, Clients clients) {
+    /** @param holdFile the workers' {@code fault-injection.hold-file}, which only resume clients use */
+    public LoadGenerator(LoadOptions options, Clients clients, Path holdFile) {
         this.options = options;
         this.clients = clients;
         this.table = new InsertTable(clients);
-        this.resumedQueries = new ResumedQueries(clients, table);
+        this.resumedQueries = new ResumedQueries(clients, table, holdFile);
         this.exports = new ExportTables(clients);
         this.droppedBatches = new DroppedBatches(clients);
     }

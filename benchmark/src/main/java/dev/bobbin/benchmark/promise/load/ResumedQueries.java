@@ -7,8 +7,11 @@ import dev.bobbin.benchmark.promise.history.Observation;
 import dev.bobbin.benchmark.promise.history.ReportedAttempt;
 import dev.bobbin.benchmark.promise.history.ResumeAudit;
 import dev.bobbin.benchmark.promise.history.ResumeAudit.Resumption;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,15 +28,19 @@ final class ResumedQueries {
     private static final String TIME_LIMIT_ERROR = "EXCEEDED_TIME_LIMIT";
     private static final long INITIAL_LIMIT_MILLIS = 500;
     private static final int MAX_RUN_COUNT = 30;
+    /** A hold also delays the other clients, and a statement that needs a longer limit is slow enough without it. */
+    private static final long MAX_HOLD_MILLIS = 2000;
 
     private final Clients clients;
     private final InsertTable table;
+    private final Path holdFile;
     private final Map<String, Long> limitMillisByName = new ConcurrentHashMap<>();
     private final Queue<Resumption> resumptions = new ConcurrentLinkedQueue<>();
 
-    ResumedQueries(Clients clients, InsertTable table) {
+    ResumedQueries(Clients clients, InsertTable table, Path holdFile) {
         this.clients = clients;
         this.table = table;
+        this.holdFile = holdFile;
     }
 
     /** Runs reads until one was resumed with {@code kind}, and then INSERTs until one was resumed by two concurrent calls. */
@@ -41,14 +48,15 @@ final class ResumedQueries {
         List<Observation> observations = new ArrayList<>();
         boolean isResumed = false;
         for (int index = 0; index < MAX_RUN_COUNT && !isResumed; index++) {
-            List<Observation> runs = runWithLimit(READ.toQuery(), List.of(kind));
+            List<Observation> runs = runWithLimit(READ.toQuery(), List.of(kind), index > 0);
             observations.addAll(runs);
             isResumed = runs.size() > 1;
         }
         isResumed = false;
         for (int index = 0; index < MAX_RUN_COUNT && !isResumed; index++) {
             long batch = table.getBatches().takeBatch();
-            List<Observation> runs = runWithLimit(table.createInsert(batch), List.of(ClientKind.HTTP, ClientKind.HTTP));
+            List<Observation> runs =
+                    runWithLimit(table.createInsert(batch), List.of(ClientKind.HTTP, ClientKind.HTTP), index > 0);
             table.getBatches()
                     .recordOutcome(
                             batch,
@@ -71,12 +79,13 @@ final class ResumedQueries {
     }
 
     /** Returns the run with the limit, followed by the calls that resumed it. {@link ResumeAudit} requires evidence for their errors. */
-    private List<Observation> runWithLimit(ClientQuery query, List<ClientKind> callKinds) throws InterruptedException {
+    private List<Observation> runWithLimit(ClientQuery query, List<ClientKind> callKinds, boolean mayHold)
+            throws InterruptedException {
         long limitMillis = limitMillisByName.getOrDefault(query.name(), INITIAL_LIMIT_MILLIS);
-        Observation first = clients.observeQuery(
-                ClientKind.HTTP,
+        Observation first = observeQuery(
                 query.withSessionProperty("query_max_run_time", limitMillis + "ms")
-                        .withAllowedErrors(Set.of(TIME_LIMIT_ERROR)));
+                        .withAllowedErrors(Set.of(TIME_LIMIT_ERROR)),
+                mayHold && limitMillis <= MAX_HOLD_MILLIS);
         if (!first.hasError(TIME_LIMIT_ERROR)) {
             limitMillisByName.put(query.name(), limitMillis * 2 / 3 + 1);
             return List.of(first);
@@ -103,6 +112,19 @@ final class ResumedQueries {
         }
         resumptions.add(new Resumption(first, limitMillis, earlierAttempts, calls, laterAttempts));
         return observations;
+    }
+
+    /** A leader checks time limits twice a second, so on fast cores a statement rarely fails unless {@code holdFile} holds its later stages. */
+    private Observation observeQuery(ClientQuery query, boolean holds) throws InterruptedException {
+        if (!holds) {
+            return clients.observeQuery(ClientKind.HTTP, query);
+        }
+        try (Closeable _ = () -> Files.deleteIfExists(holdFile)) {
+            Files.writeString(holdFile, "");
+            return clients.observeQuery(ClientKind.HTTP, query);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private List<ReportedAttempt> readAttempts(Observation observation) throws InterruptedException {
