@@ -12,26 +12,28 @@ a check that stayed as it was needed only the first.
 | K100 | A late `1.234` after `0.5` | The old assertion was wrong. Its input is back, with every value | As strict |
 | K101 | `SpoolCapacityTest`, the victim | The default `query.max-queued-time` is back. The old workload now requires both queries to succeed | As strict |
 | K102 | Stage output of one user | Kept: stricter. Its added expected failure now passes | |
-| K103 | A query that cannot fit | The old 1,000 tasks are back, with a lower bound | REVIEW_CHECKS |
+| K103 | A query that cannot fit | The old 1,000 tasks are back, with a lower bound | As strict |
 | K104 | `NodeFailureIT` | The default `worker.drain-timeout` is back | As strict |
-| K105 | Status 409 for a write's cancel | Kept: stricter. `ProtocolClientTest` now tests the rule | REVIEW_CHECKS |
+| K105 | Status 409 for a write's cancel | Kept: stricter. `ProtocolClientTest` now tests the rule | As strict |
 | K106 | A second query ID | Kept: it needs a recorded loss of the cluster. It does not check how soon a read moves | |
 | K107 | The audit after `purge_garbage` | Kept. `GarbageCollectionIT` has the background collector | |
-| K108 | `RandomScenario`; `LocalRun` | Both errors now need evidence; the default `query.resume-retention` is back | `RandomScenario` is as strict. `LocalRun`: REVIEW_CHECKS |
-| K109 | Files that are never damaged | Kept. `TokenExchangeTest` now damages a token | REVIEW_CHECKS |
+| K108 | `RandomScenario`; `LocalRun` | Both errors now need evidence; the default `query.resume-retention` is back | As strict. No run has reached the check's kill of a leftover checkpoint |
+| K109 | Files that are never damaged | Kept. `TokenExchangeTest` now damages a token | As strict |
 | K110 | `SimulatedClient` | Every finished query's rows are checked again | As strict |
-| K111 | Cancels that reach only the store | Status 503 stays, since it is accurate. The checks of the write's effect are back; one failed, and the system was fixed | **Still weaker** in four cases, each of which now has an expected failure and a known issue |
+| K111 | Cancels that reach only the store | Status 503 stays, since it is accurate. The checks of the write's effect are back; one failed, and the system was fixed | **Still weaker** in the cases that no gateway can know of, each of which now has an expected failure and a known issue |
 | K112 | `SharedPostgresStoreIT`, `WebUiIT` | The client's outcome and the 503 are required again | As strict |
 | K113 | Tests of copies | Kept. Each kind of copy has a test that its files stay. Compared by names and shared assertions only | |
 | K114 | Tests of missing mounts | Kept. Each has a successor, and the remainder an expected failure. Compared by names only | |
-| K115 | `CatalogFaultsIT`, locked rows | Restored: both inserts commit after the unlock | REVIEW_CHECKS |
+| K115 | `CatalogFaultsIT`, locked rows | Restored: both inserts commit after the unlock | As strict |
 | K116 | `CodecTest`, `AccumulatorTest` | Replaced by exact sizes | As strict |
 | | `DistinctPlanTest` | The old query is back, with its rows. It has 4 scans instead of 2, the cost of a deferred error | **Still weaker** in that count |
-| | `NodeLifecycleTest`; `ObjectStoreIT` | The default settings are back; kept, since it waits only for a precondition | REVIEW_CHECKS |
+| | `NodeLifecycleTest`; `ObjectStoreIT` | The default settings are back; kept, since it waits only for a precondition | As strict. The first waits 20 s longer, which is the default reuse time |
 | K117 | Classes that may skip tests | Kept. In each of four classes, every test runs on at least one type of catalog. `DivergedCatalogTest` was added later and not counted | |
-| K118 | The promise check lacked undrops, resumes, exports and faults of the object store | K118_DECISION | REVIEW_CHECKS |
+| K118 | The promise check lacked undrops, resumes, exports and faults of the object store | All are added, with pauses of the leader inside commits, and a planted violation of each new rule | The new rules excuse no earlier violation |
 | K119 | Flaky `GatewaySecurityTest` | The cause was a statement that another test left in the queue. Each test now checks that queue | As strict |
 | K120 | Flaky `SqlScriptOracleTest` | **Cause not found.** It did not recur in 4 runs under load, 600 statements in a loop, a raced keep-alive of 1 s or 123 pauses of the JVM | |
 | K121 | Two intermittent expected failures | Replaced by three deterministic ones, and by `SchemaRemovalTest`, which passes | As strict |
 | K122 | Flaky tests of recovery and membership | The second cause is gone. **The first is only bounded:** a peer that stalls for over 3 s cannot be told from a lost one | |
 | K123 | Races in `ObjectStoreIT` and `PlanningTimerTest` | Both causes are gone | |
+
+The reviews were readings. The restored tests pass, and except for K111's none was seen to fail against a broken system.
