@@ -132,7 +132,7 @@ class QueryIsolationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.7, 0.3, true, true", "0.7, 0.3, false, false", "0.5, 0.3, true, false"})
+    @CsvSource({"0.8, 0.3, true, true", "0.8, 0.3, false, false", "0.5, 0.3, true, false", "0.7, 0.3, true, false"})
     void planningThatFillsTheHeapFailsIfItsLeaderStops(
             double tenuredFraction, double allocatedFraction, boolean leaderStops, boolean expectedToFail) {
         cluster.options.minPlanningMillis = 5000;
@@ -154,7 +154,7 @@ class QueryIsolationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.1, 0.65, true", "0.5, 0.7, false", "0.5, 0.8, true", "0.9, 0.99, false"})
+    @CsvSource({"0.1, 0.76, true", "0.2, 0.7, false", "0.6, 0.78, false", "0.5, 0.8, true", "0.9, 0.99, false"})
     void planningDuringWhichOtherThreadsTakeHalfOfTheFreeHeapFailsIfItsLeaderStops(
             double initialFraction, double finalFraction, boolean expectedToFail) {
         cluster.options.minPlanningMillis = 5000;
@@ -173,6 +173,22 @@ class QueryIsolationTest {
 
         assertThat(earlier.failure != null).isEqualTo(expectedToFail);
         assertThat(later.failure).isNull();
+    }
+
+    @Test
+    @ExpectedFailure("one-statement-takes-the-majority")
+    void planningSurvivesTheKillOfALeaderWhoseHeapIsFullOfGarbage() {
+        planningThatFillsTheHeapFailsIfItsLeaderStops(0.8, 0.1, true, false);
+    }
+
+    /** The leader stops before a tick has seen its heap grow. */
+    @Test
+    @ExpectedFailure("one-statement-takes-the-majority")
+    void planningThatExhaustsTheHeapAtOnceStopsOnlyOneLeader() {
+        cluster.runUntilDone(
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withBehavior(Behavior.CRASHES_LEADER))));
+
+        assertThat(cluster.log.getTerm()).isEqualTo(2);
     }
 
     @Test

@@ -14,8 +14,8 @@ import java.util.Map;
  * them, so that they cannot stop its successor and take the majority. If it survives, the record has no effect.
  */
 public final class HeapSuspects {
-    /** Above this fraction of tenured objects, the jobs that have allocated most are suspects. */
-    private static final double MIN_TENURED_FRACTION = 0.6;
+    /** Above this fraction of tenured objects, the jobs that have allocated most are suspects. Garbage alone reaches 0.66. */
+    private static final double MIN_TENURED_FRACTION = 0.75;
 
     private static final double MIN_ALLOCATED_FRACTION = 0.125;
 
