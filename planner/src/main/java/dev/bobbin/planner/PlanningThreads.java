@@ -29,8 +29,7 @@ public final class PlanningThreads {
 
     private static final int LONG_JOB_CORE_COUNT =
             Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-    private static final JvmHeap HEAP = new JvmHeap();
-    private static final PlanningHeapGuard HEAP_GUARD = new PlanningHeapGuard(HEAP);
+    private static final PlanningHeapGuard HEAP_GUARD = new PlanningHeapGuard(new JvmHeap());
     private static final AtomicInteger LONG_JOB_COUNT = new AtomicInteger();
     private static final ExecutorService EXECUTOR =
             Executors.newCachedThreadPool(PollingThread.createFactory("planner-", STACK_SIZE_BYTES));
@@ -39,22 +38,11 @@ public final class PlanningThreads {
 
     /** Starts {@code job} at once. {@code Future.cancel(true)} stops it. */
     public static <T> Future<T> submit(Supplier<T> job) {
-        return submit(AllocationMeter.getCurrent(), job);
-    }
-
-    /** Like {@link #submit(Supplier)}, and counts the job's allocations in {@code meter}. */
-    public static <T> Future<T> submit(AllocationMeter meter, Supplier<T> job) {
         return EXECUTOR.submit(() -> {
             try (Throttle throttle = new Throttle()) {
-                return new ThreadControl(throttle::yieldIfNeeded, PlanningThreads::checkArraySize)
-                        .call(() -> meter.measureJob(job));
+                return new ThreadControl(throttle::yieldIfNeeded, PlanningThreads::checkArraySize).call(job);
             }
         });
-    }
-
-    /** Returns the fraction of the heap in objects that have survived a collection, which includes garbage. */
-    public static double getTenuredFraction() {
-        return (double) HEAP.getTenuredBytes() / HEAP.getMaxBytes();
     }
 
     /** A constant that fails this check is not folded, and a worker evaluates it within a task's memory. */

@@ -12,6 +12,8 @@ import dev.bobbin.spool.node.SpoolNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -159,6 +161,22 @@ public final class ProcessCluster implements AutoCloseable {
             if (node.role() != Role.GATEWAY && !node.getProcess().isAlive()) {
                 restart(node);
             }
+        }
+    }
+
+    /** Returns how often a node has restarted itself for lack of heap, which its process ID does not show. */
+    public long countHeapRestarts() {
+        return getNodes().stream()
+                .flatMap(node -> readLog(node).lines())
+                .filter(line -> line.contains("Restarting due to java.lang.OutOfMemoryError"))
+                .count();
+    }
+
+    public static String readLog(LocalNode node) {
+        try {
+            return Files.readString(node.getProcess().getLogFile(), StandardCharsets.ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -184,6 +184,9 @@ final class LocalRun {
             problems.add(e.toString());
         }
         problems.addAll(elections.findUnexplainedElections(faults));
+        if (deployment.countHeapRestarts() > 0) {
+            problems.add("A node has restarted itself, because its heap was exhausted");
+        }
         references.addAll(load.getExtremeReferences());
         observations.addAll(load.getObservations());
     }

@@ -121,7 +121,7 @@ public final class JvmOptions {
             }
             options.add(option);
         }
-        // Under G1, HeapExhaustionMonitor decides which errors end the process.
+        // Under G1, a coordinator restarts itself once its heap is exhausted.
         if (role == Role.COORDINATOR && !options.contains("-XX:+UseG1GC")) {
             options.addFirst("-XX:+ExitOnOutOfMemoryError");
         }

@@ -49,15 +49,7 @@ public final class NodeCommand implements Callable<Integer> {
             checkWarehouseIds(configuration);
         }
         Logger log = LoggerFactory.getLogger(NodeCommand.class);
-        Thread.setDefaultUncaughtExceptionHandler((thread, e) -> {
-            if (role == Role.COORDINATOR && e instanceof OutOfMemoryError) {
-                HeapExhaustionMonitor.exitProcess();
-            }
-            log.error("Thread {} ended", thread.getName(), e);
-        });
-        if (role == Role.COORDINATOR) {
-            HeapExhaustionMonitor.start();
-        }
+        Thread.setDefaultUncaughtExceptionHandler((thread, e) -> log.error("Thread {} ended", thread.getName(), e));
         String nodeId = configuration.get(NodeConfig.ID);
         PrivateDirectories.createDirectory(configuration.get(NodeConfig.DATA_DIRECTORY));
         AutoCloseable node = role.startNode(configuration);

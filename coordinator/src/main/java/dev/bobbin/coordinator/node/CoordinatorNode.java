@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.node;
 
+import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
 import dev.bobbin.coordinator.api.QueryService;
 import dev.bobbin.coordinator.client.ClientServer;
@@ -9,9 +10,11 @@ import dev.bobbin.coordinator.mount.CatalogMounts;
 import dev.bobbin.coordinator.planning.BackgroundChanges;
 import dev.bobbin.coordinator.planning.BackgroundPlanning;
 import dev.bobbin.coordinator.planning.CommitBreakpoints;
+import dev.bobbin.coordinator.planning.OutOfMemoryHandler;
 import dev.bobbin.coordinator.system.GarbageTable;
 import dev.bobbin.coordinator.system.RuntimeTables;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.process.ProcessRestarter;
 import dev.bobbin.core.session.UserRoles;
 import dev.bobbin.planner.Planner;
 import dev.bobbin.planner.metadata.AccessRules;
@@ -25,7 +28,9 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A coordinator process: the client protocol, the planners, the scheduler and the log. */
@@ -39,17 +44,41 @@ public final class CoordinatorNode implements AutoCloseable {
         this.resources = resources;
     }
 
-    /** Returns once the node listens. It serves queries when it has been elected. */
+    /** Starts the node that owns this process, and returns once it listens. It serves queries when it has been elected. */
     public static CoordinatorNode start(Configuration configuration) {
-        return start(configuration, () -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE));
+        Runnable exit = () -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+        return HeapExhaustionMonitor.create()
+                .map(monitor -> startRestartable(configuration, monitor, exit))
+                .orElseGet(() -> start(configuration, exit));
+    }
+
+    private static CoordinatorNode startRestartable(
+            Configuration configuration, HeapExhaustionMonitor monitor, Runnable exit) {
+        OutOfMemoryHandler outOfMemory = new OutOfMemoryHandler(
+                monitor, Splitter.on(' ').omitEmptyStrings().splitToList(ProcessRestarter.getInheritedState()));
+        monitor.start(() -> String.join(" ", outOfMemory.listSuspectJobIds()));
+        CoordinatorNode node = start(configuration, outOfMemory, cause -> {
+            monitor.restartIfExhausted(cause);
+            exit.run();
+        });
+        node.resources.register(monitor::disableRestart);
+        return node;
     }
 
     /** @param onFatalError runs if the log or the replicated state is broken. Outside a disposable cluster it must halt the process. */
     public static CoordinatorNode start(Configuration configuration, Runnable onFatalError) {
+        return start(
+                configuration,
+                new OutOfMemoryHandler(new OutOfMemoryHandler.Heap() {}, List.of()),
+                _ -> onFatalError.run());
+    }
+
+    private static CoordinatorNode start(
+            Configuration configuration, OutOfMemoryHandler outOfMemory, Consumer<Throwable> onFatalError) {
         Closer resources = Closer.create();
         try {
             try {
-                startServices(configuration, resources, onFatalError);
+                startServices(configuration, resources, outOfMemory, onFatalError);
                 return new CoordinatorNode(resources);
             } catch (IOException | RuntimeException e) {
                 try (resources) {
@@ -70,7 +99,11 @@ public final class CoordinatorNode implements AutoCloseable {
         }
     }
 
-    private static void startServices(Configuration configuration, Closer resources, Runnable onFatalError)
+    private static void startServices(
+            Configuration configuration,
+            Closer resources,
+            OutOfMemoryHandler outOfMemory,
+            Consumer<Throwable> onFatalError)
             throws IOException {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_RPC_THREAD_COUNT);
         RpcTransport transport = new RpcTransport(configuration, "coordinator-rpc", threadCount);
@@ -93,12 +126,20 @@ public final class CoordinatorNode implements AutoCloseable {
                 RuntimeTables.CATALOG,
                 new RuntimeTables(service::join, UserRoles.from(configuration), new GarbageTable(configured, rules)));
         BackgroundPlanning planning = new BackgroundPlanning(
-                new Planner(catalogs, rules, FunctionPath.of(configuration)), catalogs, spoolClient);
+                new Planner(catalogs, rules, FunctionPath.of(configuration)), catalogs, spoolClient, outOfMemory);
         resources.register(planning::close);
-        BackgroundChanges changes = new BackgroundChanges(catalogs, CommitBreakpoints.from(configuration));
+        BackgroundChanges changes = new BackgroundChanges(catalogs, CommitBreakpoints.from(configuration), outOfMemory);
         resources.register(changes::close);
         ReplicatedCoordinator coordinator = new ReplicatedCoordinator(
-                configuration, transport, discovery, spoolClient, planning, changes, registry, onFatalError);
+                configuration,
+                transport,
+                discovery,
+                spoolClient,
+                planning,
+                changes,
+                registry,
+                outOfMemory,
+                onFatalError);
         resources.register(coordinator::close);
         service.complete(coordinator.getQueryService());
 

@@ -9,6 +9,7 @@ import dev.bobbin.coordinator.api.NodeStatus;
 import dev.bobbin.coordinator.api.QueryService;
 import dev.bobbin.coordinator.log.LogListener;
 import dev.bobbin.coordinator.log.RaftLog;
+import dev.bobbin.coordinator.planning.OutOfMemoryHandler;
 import dev.bobbin.coordinator.scheduler.CatalogChanges;
 import dev.bobbin.coordinator.scheduler.Connectivity;
 import dev.bobbin.coordinator.scheduler.QueryPlanning;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +45,8 @@ public final class ReplicatedCoordinator implements AutoCloseable {
 
     private final Configuration configuration;
     private final RpcTransport transport;
-    private final Runnable onFatalError;
-    private final SchedulerThread scheduler = new SchedulerThread(this::onSchedulerFailure);
+    private final Consumer<Throwable> onFatalError;
+    private final SchedulerThread scheduler;
     private final CoordinatorMetrics metrics;
     private final RaftLog log;
     private final Coordinator coordinator;
@@ -63,12 +65,14 @@ public final class ReplicatedCoordinator implements AutoCloseable {
             QueryPlanning planning,
             CatalogChanges catalogChanges,
             MeterRegistry registry,
-            Runnable onFatalError)
+            OutOfMemoryHandler outOfMemory,
+            Consumer<Throwable> onFatalError)
             throws IOException {
         SchedulerSettings settings = SchedulerSettings.from(configuration, SchedulerSettings.DEFAULT_CHUNK_BYTES);
         this.configuration = configuration;
         this.transport = transport;
         this.onFatalError = onFatalError;
+        this.scheduler = new SchedulerThread(this::onSchedulerFailure, outOfMemory);
         this.metrics = new CoordinatorMetrics(registry, scheduler);
         RaftLog raftLog = new RaftLog(configuration, transport, discovery, new Listener());
         this.log = raftLog;
@@ -134,8 +138,11 @@ public final class ReplicatedCoordinator implements AutoCloseable {
     /** A coordinator whose log or replicated state is broken must not answer, and must not appear healthy. */
     private void handleFatalError(Throwable cause) {
         if (!closed) {
-            LOG.error("The coordinator cannot continue", cause);
-            onFatalError.run();
+            try {
+                LOG.error("The coordinator cannot continue", cause);
+            } finally {
+                onFatalError.accept(cause);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.bobbin.coordinator.node;
 
+import dev.bobbin.coordinator.planning.OutOfMemoryHandler;
 import dev.bobbin.coordinator.scheduler.Environment;
 import dev.bobbin.core.id.QueryId;
 import java.security.SecureRandom;
@@ -22,11 +23,13 @@ final class SchedulerThread implements Environment, AutoCloseable {
     private final RandomGenerator secretRandom = new SecureRandom();
     private final AtomicLong busyNanos = new AtomicLong();
     private final Consumer<Throwable> failureHandler;
+    private final OutOfMemoryHandler outOfMemory;
     private final ScheduledThreadPoolExecutor executor = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("scheduler").factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     /** @param failureHandler receives, on the scheduler thread, what an action throws */
-    SchedulerThread(Consumer<Throwable> failureHandler) {
+    SchedulerThread(Consumer<Throwable> failureHandler, OutOfMemoryHandler outOfMemory) {
+        this.outOfMemory = outOfMemory;
         this.failureHandler = failureHandler;
     }
 
@@ -58,6 +61,11 @@ final class SchedulerThread implements Environment, AutoCloseable {
     @Override
     public RandomGenerator getSecretRandom() {
         return secretRandom;
+    }
+
+    @Override
+    public void awaitRestartIfHeapExhausted(Throwable cause) {
+        outOfMemory.awaitRestartIfCausedByJob(cause);
     }
 
     @Override

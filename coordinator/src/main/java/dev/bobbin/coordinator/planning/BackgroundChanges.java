@@ -1,10 +1,12 @@
 package dev.bobbin.coordinator.planning;
 
 import com.google.common.util.concurrent.Striped;
+import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.CatalogChanges;
 import dev.bobbin.coordinator.state.Change;
 import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.plan.PlannedChange;
 import dev.bobbin.plan.node.ChangeHandle;
@@ -26,6 +28,7 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
 
     private final Catalogs catalogs;
     private final CommitBreakpoints breakpoints;
+    private final OutOfMemoryHandler outOfMemory;
     private final ExecutorService executor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("catalog-change-", 0).factory());
     /**
@@ -34,7 +37,8 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
      */
     private final Striped<Lock> targetLocks = Striped.custom(LOCK_COUNT, () -> new ReentrantLock(true));
 
-    public BackgroundChanges(Catalogs catalogs, CommitBreakpoints breakpoints) {
+    public BackgroundChanges(Catalogs catalogs, CommitBreakpoints breakpoints, OutOfMemoryHandler outOfMemory) {
+        this.outOfMemory = outOfMemory;
         this.catalogs = catalogs;
         this.breakpoints = breakpoints;
     }
@@ -45,7 +49,13 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
         return CompletableFuture.supplyAsync(
                 () -> {
                     breakpoints.waitIfSet(CommitBreakpoints.BEFORE);
-                    CommitResult result = callCatalog(change, new PermitFence(wasPermitted, permitRequest));
+                    PermitFence fence = new PermitFence(wasPermitted, permitRequest);
+                    CommitResult result;
+                    try {
+                        result = callCatalog(queryId, change, fence);
+                    } catch (OutOfMemoryHandler.JobFailedException e) {
+                        return abandonCommit(queryId, change, Failure.from(e), wasPermitted || fence.requested);
+                    }
                     breakpoints.waitIfSet(CommitBreakpoints.AFTER);
                     PlannedChange plan = change.plan();
                     return switch (result) {
@@ -66,13 +76,16 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
         return CompletableFuture.runAsync(
                 () -> {
                     WritableCatalog catalog = catalogs.getWritableCatalog(handle.catalog());
-                    try {
-                        if (!committed && isOutcomeKnown) {
-                            catalog.discardChange(handle);
+                    var _ = outOfMemory.runJob(handle.idempotencyKey() + "/clean-up", () -> {
+                        try {
+                            if (!committed && isOutcomeKnown) {
+                                catalog.discardChange(handle);
+                            }
+                        } finally {
+                            catalog.cleanUp(handle, change.files(), committed);
                         }
-                    } finally {
-                        catalog.cleanUp(handle, change.files(), committed);
-                    }
+                        return true;
+                    });
                 },
                 executor);
     }
@@ -82,12 +95,26 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
         executor.shutdownNow();
     }
 
-    private CommitResult callCatalog(Change change, CommitFence fence) {
+    /** A repeated call would exhaust the heap again. */
+    private static LogRecord abandonCommit(QueryId queryId, Change change, Failure cause, boolean mayHavePermit) {
+        if (!mayHavePermit) {
+            return new LogRecord.CommitFailed(queryId, cause, false);
+        }
+        ChangeHandle handle = change.plan().handle();
+        String message = "%s. The %s of %s may or may not be committed; its idempotency key is %s"
+                .formatted(cause.message(), change.plan().updateType(), handle.target(), handle.idempotencyKey());
+        return new LogRecord.CommitFailed(
+                queryId, Failure.of(CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN, message), true);
+    }
+
+    private CommitResult callCatalog(QueryId queryId, Change change, CommitFence fence) {
         ChangeHandle handle = change.plan().handle();
         Lock lock = targetLocks.get(handle.target());
         lock.lock();
         try {
-            return catalogs.getWritableCatalog(handle.catalog()).commit(handle, change.files(), fence);
+            return outOfMemory.runJob(
+                    queryId + "/commit",
+                    () -> catalogs.getWritableCatalog(handle.catalog()).commit(handle, change.files(), fence));
         } finally {
             lock.unlock();
         }
@@ -96,6 +123,7 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
     private final class PermitFence implements CommitFence {
         private final Supplier<CompletableFuture<Void>> permitRequest;
         private final boolean wasPermitted;
+        private volatile boolean requested;
 
         PermitFence(boolean wasPermitted, Supplier<CompletableFuture<Void>> permitRequest) {
             this.wasPermitted = wasPermitted;
@@ -104,6 +132,7 @@ public final class BackgroundChanges implements CatalogChanges, AutoCloseable {
 
         @Override
         public void checkLeadership() {
+            requested = true;
             permitRequest.get().join();
             breakpoints.waitIfSet(CommitBreakpoints.DURING);
         }

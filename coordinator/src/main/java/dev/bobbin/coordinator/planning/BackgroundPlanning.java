@@ -33,7 +33,6 @@ import dev.bobbin.plan.stage.Split;
 import dev.bobbin.plan.stage.Stage;
 import dev.bobbin.plan.stage.TaskInputs;
 import dev.bobbin.planner.Planner;
-import dev.bobbin.planner.PlanningThreads;
 import dev.bobbin.planner.adaptive.AdaptivePlanner;
 import dev.bobbin.planner.adaptive.PlanningStep;
 import dev.bobbin.planner.adaptive.RemainingPlan;
@@ -52,6 +51,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +72,7 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
     private final Planner planner;
     private final Catalogs catalogs;
     private final SpoolClient spoolClient;
+    private final OutOfMemoryHandler outOfMemory;
     private final PlanningAdmission statementAdmission =
             new PlanningAdmission(CoordinatorHeap.POOL, Runtime.getRuntime().maxMemory() / 4);
     private final PlanningQueue statementQueue = new PlanningQueue("statement-planner-");
@@ -81,7 +82,9 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
     /** An entry is added only by the caller's thread, so a job that outlives {@link #forgetQuery} leaves none behind. */
     private final Map<QueryId, AtomicReference<CachedInputs>> cachedInputs = new ConcurrentHashMap<>();
 
-    public BackgroundPlanning(Planner planner, Catalogs catalogs, SpoolClient spoolClient) {
+    public BackgroundPlanning(
+            Planner planner, Catalogs catalogs, SpoolClient spoolClient, OutOfMemoryHandler outOfMemory) {
+        this.outOfMemory = outOfMemory;
         this.planner = planner;
         this.catalogs = catalogs;
         this.spoolClient = spoolClient;
@@ -103,23 +106,26 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
         BiConsumer<CompletableFuture<?>, Runnable> admission =
                 (result, start) -> statementAdmission.admitStatement(query, result, start);
         AccessDigest access = new AccessDigest();
-        return statementQueue.submit(queryId, user, admission, () -> switch (planner.plan(
-                query.sql(), query.session(), access::addRestriction)) {
-            case PlannedStatement.Query planned ->
-                limits == null ? new NeedsLimits() : planFirstStep(query, planned, null, limits, access, cache);
-            case PlannedStatement.Write write ->
-                limits == null
-                        ? new NeedsLimits()
-                        : planFirstStep(query, write.files(), write.change(), limits, access, cache);
-            case PlannedStatement.Change(PlannedChange change) -> new Commit(change);
-            case PlannedStatement.NoChange none -> encodeAnswer(queryId, none);
-            case PlannedStatement.Rows rows -> new Answer(LoggedResults.encodeKnownRows(queryId, rows));
-            case PlannedStatement.UpdateSession update ->
-                new Answer(new QueryFinished(
-                        queryId, new QueryResult(List.of(), 0, update.updateType(), update.update()), List.of()));
-            case PlannedStatement.KillQuery kill -> new Kill(kill.queryId(), kill.message());
-            case PlannedStatement.ResumeQuery(QueryId failedQueryId) -> new Resume(failedQueryId);
-        });
+        return statementQueue.submit(
+                queryId, user, admission, guardJob(queryId, "statement", () -> switch (planner.plan(
+                        query.sql(), query.session(), access::addRestriction)) {
+                    case PlannedStatement.Query planned ->
+                        limits == null ? new NeedsLimits() : planFirstStep(query, planned, null, limits, access, cache);
+                    case PlannedStatement.Write write ->
+                        limits == null
+                                ? new NeedsLimits()
+                                : planFirstStep(query, write.files(), write.change(), limits, access, cache);
+                    case PlannedStatement.Change(PlannedChange change) -> new Commit(change);
+                    case PlannedStatement.NoChange none -> encodeAnswer(queryId, none);
+                    case PlannedStatement.Rows rows -> new Answer(LoggedResults.encodeKnownRows(queryId, rows));
+                    case PlannedStatement.UpdateSession update ->
+                        new Answer(new QueryFinished(
+                                queryId,
+                                new QueryResult(List.of(), 0, update.updateType(), update.update()),
+                                List.of()));
+                    case PlannedStatement.KillQuery kill -> new Kill(kill.queryId(), kill.message());
+                    case PlannedStatement.ResumeQuery(QueryId failedQueryId) -> new Resume(failedQueryId);
+                }));
     }
 
     /** Plans the statement again in the caller's transaction, and discards the plan. Under the change's own key, its files are no obstacle. */
@@ -145,7 +151,10 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                         caller.queryId(),
                         session.user(),
                         (result, start) -> statementAdmission.admitStatement(origin, result, start),
-                        () -> planner.plan(origin.sql(), session, access::addRestriction, changeKey))
+                        guardJob(
+                                caller.queryId(),
+                                "access",
+                                () -> planner.plan(origin.sql(), session, access::addRestriction, changeKey)))
                 .thenApply(planned -> {
                     if (planned instanceof PlannedStatement.NoChange none && !clientKey.isEmpty()) {
                         return Optional.of(encodeAnswer(caller.queryId(), none));
@@ -181,7 +190,7 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
     @Override
     public CompletableFuture<StepPlanned> planNextStep(StepRequest request) {
         AtomicReference<CachedInputs> cache = getCache(request.queryId());
-        return stepQueue.submit(request.queryId(), () -> {
+        return stepQueue.submit(request.queryId(), guardJob(request.queryId(), "step-" + request.stepIndex(), () -> {
             CachedInputs cached = getInputs(cache, request.queryInputs());
             cached.partitionSizes().putAll(request.partitionSizesBytes());
             RemainingPlan plan = request.remainingPlan().length == 0
@@ -192,12 +201,13 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
                     plan.withOverflows(request.overflowCount(), request.stageCount()),
                     new SpooledStages(request.winners(), spoolClient, cached.partitionSizes()));
             return encodeStep(request.queryId(), request.stepIndex(), request.winnersDigest(), null, step);
-        });
+        }));
     }
 
     @Override
     public CompletableFuture<List<byte[]>> listWrittenFiles(QueryId queryId, List<SavedObject> winners) {
-        return stepQueue.submit(queryId, () -> WrittenFiles.readDescriptions(spoolClient, winners));
+        return stepQueue.submit(
+                queryId, guardJob(queryId, "files", () -> WrittenFiles.readDescriptions(spoolClient, winners)));
     }
 
     @Override
@@ -205,19 +215,14 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
         QueryId queryId = details.status().queryId();
         return stepQueue.submit(
                 queryId,
-                () -> LoggedResults.encodeRows(
-                        queryId, ANALYZE_COLUMNS, List.of(List.of(Value.of(RunReport.formatRun(details)))), null));
-    }
-
-    @Override
-    public double getTenuredFraction() {
-        return PlanningThreads.getTenuredFraction();
-    }
-
-    @Override
-    public double getAllocatedFraction(QueryId queryId) {
-        return (double) (statementQueue.sumAllocatedBytes(queryId) + stepQueue.sumAllocatedBytes(queryId))
-                / Runtime.getRuntime().maxMemory();
+                guardJob(
+                        queryId,
+                        "report",
+                        () -> LoggedResults.encodeRows(
+                                queryId,
+                                ANALYZE_COLUMNS,
+                                List.of(List.of(Value.of(RunReport.formatRun(details)))),
+                                null)));
     }
 
     @Override
@@ -231,6 +236,10 @@ public final class BackgroundPlanning implements QueryPlanning, AutoCloseable {
     public void close() {
         statementQueue.close();
         stepQueue.close();
+    }
+
+    private <T> Supplier<T> guardJob(QueryId queryId, String jobName, Supplier<T> job) {
+        return () -> outOfMemory.runJob(queryId + "/" + jobName, job);
     }
 
     private Run planFirstStep(

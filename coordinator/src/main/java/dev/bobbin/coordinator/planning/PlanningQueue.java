@@ -5,11 +5,9 @@ import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.id.QueryId;
-import dev.bobbin.planner.AllocationMeter;
 import dev.bobbin.planner.PlanningThreads;
 import dev.bobbin.spi.io.PlanningScope;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +35,6 @@ final class PlanningQueue implements AutoCloseable {
     private final SetMultimap<QueryId, CompletableFuture<?>> pendingResults =
             Multimaps.synchronizedSetMultimap(HashMultimap.create());
 
-    private final SetMultimap<QueryId, AllocationMeter> meters =
-            Multimaps.synchronizedSetMultimap(HashMultimap.create());
-
     PlanningQueue(String threadNamePrefix) {
         slots = Executors.newFixedThreadPool(
                 Math.max(MIN_SLOT_COUNT, Runtime.getRuntime().availableProcessors() / 2),
@@ -55,27 +50,16 @@ final class PlanningQueue implements AutoCloseable {
     <T> CompletableFuture<T> submit(
             QueryId queryId, String user, BiConsumer<CompletableFuture<?>, Runnable> admission, Supplier<T> job) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        AllocationMeter meter = new AllocationMeter();
         pendingResults.put(queryId, result);
-        meters.put(queryId, meter);
         var _ = result.whenComplete((_, thrown) -> {
             pendingResults.remove(queryId, result);
-            meters.remove(queryId, meter);
             if (thrown != null && !result.isCancelled() && !(thrown.getCause() instanceof BobbinException)) {
                 LOG.error("Planning of query {} failed", queryId, thrown.getCause());
             }
         });
         return result.completeAsync(
                 job,
-                completion -> admission.accept(
-                        result, () -> slots.execute(() -> runInSlot(user, meter, completion, result))));
-    }
-
-    /** Returns what the unfinished jobs of the query have allocated. */
-    long sumAllocatedBytes(QueryId queryId) {
-        return Arrays.stream(meters.get(queryId).toArray(new AllocationMeter[0]))
-                .mapToLong(AllocationMeter::getAllocatedBytes)
-                .sum();
+                completion -> admission.accept(result, () -> slots.execute(() -> runInSlot(user, completion, result))));
     }
 
     /** Stops the queued and running jobs of the query. Their results fail with a {@link CancellationException}. */
@@ -89,17 +73,15 @@ final class PlanningQueue implements AutoCloseable {
         List.of(pendingResults.keySet().toArray(new QueryId[0])).forEach(this::cancel);
     }
 
-    private void runInSlot(String user, AllocationMeter meter, Runnable completion, CompletableFuture<?> result) {
+    private void runInSlot(String user, Runnable completion, CompletableFuture<?> result) {
         JobSlot slot = new JobSlot(slots);
-        Future<?> running = PlanningThreads.submit(
-                meter,
-                () -> largeScans.runJob(
-                        user,
-                        () -> slot.runJob(() -> {
-                            PlanningScope.runJob(completion);
-                            return true;
-                        }),
-                        slot::releaseSlot));
+        Future<?> running = PlanningThreads.submit(() -> largeScans.runJob(
+                user,
+                () -> slot.runJob(() -> {
+                    PlanningScope.runJob(completion);
+                    return true;
+                }),
+                slot::releaseSlot));
         var _ = result.whenComplete((_, _) -> {
             slot.releaseSlot();
             if (result.isCancelled()) {

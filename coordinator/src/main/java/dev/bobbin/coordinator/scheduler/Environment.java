@@ -19,6 +19,9 @@ public interface Environment extends Executor {
     /** Runs the action on the scheduler thread after the delay. */
     void schedule(long delayMillis, Runnable action);
 
+    /** Does not return if {@code cause} results from a heap that another query's job has exhausted. The process then restarts. */
+    default void awaitRestartIfHeapExhausted(Throwable cause) {}
+
     /** Reports an exception in the handling of one query, which the scheduler turns into that query's failure. */
     void reportException(QueryId queryId, Throwable cause);
 }

@@ -72,12 +72,6 @@ public interface QueryPlanning {
     /** Returns the result of EXPLAIN ANALYZE. */
     CompletableFuture<QueryFinished> describeRun(QueryDetails details);
 
-    /** Returns the fraction of this coordinator's heap in objects that have survived a collection, which includes garbage. */
-    double getTenuredFraction();
-
-    /** Returns what the query's unfinished jobs have allocated on their own threads, as a fraction of the heap. */
-    double getAllocatedFraction(QueryId queryId);
-
     /** Drops what is cached for the query. */
     void forgetQuery(QueryId queryId);
 }

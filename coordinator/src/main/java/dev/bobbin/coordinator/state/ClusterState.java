@@ -98,7 +98,6 @@ public final class ClusterState {
             List<String> drainingNodeIds,
             boolean clusterDraining,
             List<String> tombstones,
-            List<QueryId> heapSuspectIds,
             List<Chunk> chunks) {}
 
     private final Map<QueryId, Query> queries = new LinkedHashMap<>();
@@ -114,7 +113,6 @@ public final class ClusterState {
     private final SortedSet<String> drainingNodeIds = new TreeSet<>();
     private final SequencedSet<String> tombstones = new LinkedHashSet<>();
     private final List<Chunk> chunks = new ArrayList<>();
-    private List<QueryId> heapSuspectIds = List.of();
     private @Nullable LeaderElected leader;
     private boolean clusterDraining;
     private long logId;
@@ -138,7 +136,6 @@ public final class ClusterState {
         drainingNodeIds.addAll(snapshot.drainingNodeIds());
         clusterDraining = snapshot.clusterDraining();
         tombstones.addAll(snapshot.tombstones());
-        heapSuspectIds = snapshot.heapSuspectIds();
         chunks.addAll(snapshot.chunks());
     }
 
@@ -156,7 +153,6 @@ public final class ClusterState {
                 List.copyOf(drainingNodeIds),
                 clusterDraining,
                 List.copyOf(tombstones),
-                heapSuspectIds,
                 List.copyOf(chunks));
     }
 
@@ -312,10 +308,8 @@ public final class ClusterState {
             case LeaderElected elected -> {
                 leader = elected;
                 chunks.clear();
-                failHeapSuspects(epochMillis, effects);
                 recordElection(epochMillis, effects);
             }
-            case LogRecord.HeapSuspectsChanged(List<QueryId> queryIds) -> heapSuspectIds = queryIds;
             case ResumptionStarted started ->
                 started.queryIds().forEach(queryId -> findQuery(queryId).ifPresent(Query::startResumption));
             case ResumptionCompleted completed ->
@@ -444,17 +438,6 @@ public final class ClusterState {
         if (query.ownsAdoptedStages()) {
             adopters.put(query.getExecutionId(), query);
         }
-    }
-
-    private void failHeapSuspects(long epochMillis, EntryEffects effects) {
-        for (QueryId queryId : heapSuspectIds) {
-            Failure failure = Failure.of(
-                    StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
-                    "The leader stopped while the planning or the commit of query %s was filling its heap"
-                            .formatted(queryId));
-            findQuery(queryId).ifPresent(query -> query.fail(failure, epochMillis, effects));
-        }
-        heapSuspectIds = List.of();
     }
 
     /**

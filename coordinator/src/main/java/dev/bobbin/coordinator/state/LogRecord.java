@@ -84,9 +84,6 @@ public sealed interface LogRecord {
     /** The leader has survived the trial of these suspects. */
     record TrialPassed(List<QueryId> queryIds) implements LogRecord {}
 
-    /** Replaces the queries whose planning or commit is filling the leader's heap. They fail at the next election. */
-    record HeapSuspectsChanged(List<QueryId> queryIds) implements LogRecord {}
-
     /**
      * @param gatewayWaitMillis counts toward the query's age; null if no gateway submitted it
      * @param cancellationKeys the tombstones that cancel the query; empty unless it has waited in the gateways' queue

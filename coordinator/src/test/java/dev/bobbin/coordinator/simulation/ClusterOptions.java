@@ -19,9 +19,6 @@ final class ClusterOptions {
     /** By query, the bytes that a refused write reports as written. The simulated disks hold only whole objects. */
     final Map<QueryId, Long> refusedWriteBytes = new HashMap<>();
 
-    /** By query, the fraction of the heap that its planning has allocated. */
-    final Map<QueryId, Double> allocatedFractions = new HashMap<>();
-
     /** If not null, the ID of the stage that takes each query's snapshot of a database. */
     Integer snapshotStageId;
 

@@ -131,64 +131,18 @@ class QueryIsolationTest {
         assertThat(client.isDone()).isFalse();
     }
 
-    @ParameterizedTest
-    @CsvSource({"0.8, 0.3, true, true", "0.8, 0.3, false, false", "0.5, 0.3, true, false", "0.7, 0.3, true, false"})
-    void planningThatFillsTheHeapFailsIfItsLeaderStops(
-            double tenuredFraction, double allocatedFraction, boolean leaderStops, boolean expectedToFail) {
+    /** An election does not depend on the heap of the stopped leader. {@code CoordinatorHeapIT} kills one whose heap is nearly full. */
+    @Test
+    void planningSurvivesTheKillOfItsLeader() {
         cluster.options.minPlanningMillis = 5000;
-        SimulatedClient large = cluster.submit(QuerySpec.createChain(1, 1, 10));
-        SimulatedClient small = cluster.submit(QuerySpec.createChain(1, 1, 10));
-        cluster.events.runFor(1000);
-        cluster.options.allocatedFractions.put(large.queryId, allocatedFraction);
-        cluster.log.getLeader().tenuredFraction = tenuredFraction;
-        cluster.events.runFor(1000);
-        if (leaderStops) {
-            cluster.log.getLeader().crash(true);
-        }
+        cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.submit(QuerySpec.createChain(1, 1, 10));
+        cluster.events.runFor(2000);
+        cluster.log.getLeader().crash(true);
 
         cluster.clients.forEach(cluster::runUntilDone);
 
-        assertThat(large.failure == null ? null : large.failure.name())
-                .isEqualTo(expectedToFail ? "GENERIC_INSUFFICIENT_RESOURCES" : null);
-        assertThat(small.failure).isNull();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0.1, 0.76, true", "0.2, 0.7, false", "0.6, 0.78, false", "0.5, 0.8, true", "0.9, 0.99, false"})
-    void planningDuringWhichOtherThreadsTakeHalfOfTheFreeHeapFailsIfItsLeaderStops(
-            double initialFraction, double finalFraction, boolean expectedToFail) {
-        cluster.options.minPlanningMillis = 5000;
-        SimulatedCoordinator leader = cluster.log.getLeader();
-        leader.tenuredFraction = initialFraction;
-        cluster.events.runFor(100);
-        SimulatedClient earlier = cluster.submit(QuerySpec.createChain(1, 1, 10));
-        cluster.events.runFor(1000);
-        leader.tenuredFraction = finalFraction;
-        cluster.events.runFor(100);
-        SimulatedClient later = cluster.submit(QuerySpec.createChain(1, 1, 10));
-        cluster.events.runFor(1000);
-        leader.crash(true);
-
-        cluster.clients.forEach(cluster::runUntilDone);
-
-        assertThat(earlier.failure != null).isEqualTo(expectedToFail);
-        assertThat(later.failure).isNull();
-    }
-
-    @Test
-    @ExpectedFailure("one-statement-takes-the-majority")
-    void planningSurvivesTheKillOfALeaderWhoseHeapIsFullOfGarbage() {
-        planningThatFillsTheHeapFailsIfItsLeaderStops(0.8, 0.1, true, false);
-    }
-
-    /** The leader stops before a tick has seen its heap grow. */
-    @Test
-    @ExpectedFailure("one-statement-takes-the-majority")
-    void planningThatExhaustsTheHeapAtOnceStopsOnlyOneLeader() {
-        cluster.runUntilDone(
-                cluster.submit(QuerySpec.of(StageSpec.of(0, 1, List.of(), 10).withBehavior(Behavior.CRASHES_LEADER))));
-
-        assertThat(cluster.log.getTerm()).isEqualTo(2);
+        assertThat(cluster.clients).extracting(client -> client.failure).containsOnlyNulls();
     }
 
     @Test

@@ -37,7 +37,6 @@ final class SimulatedCoordinator extends SimulatedProcess {
     long electedTerm = -1;
     boolean steppedDown;
     long clockSkewMillis;
-    double tenuredFraction;
 
     boolean isCutFromGateways;
 

@@ -92,16 +92,6 @@ record SimulatedPlanning(SimulatedCoordinator process) implements QueryPlanning 
     }
 
     @Override
-    public double getTenuredFraction() {
-        return process.tenuredFraction;
-    }
-
-    @Override
-    public double getAllocatedFraction(QueryId queryId) {
-        return process.cluster.options.allocatedFractions.getOrDefault(queryId, 0.0);
-    }
-
-    @Override
     public void forgetQuery(QueryId queryId) {}
 
     private long readObject(SavedObject winner) {

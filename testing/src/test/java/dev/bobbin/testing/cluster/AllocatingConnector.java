@@ -1,31 +1,38 @@
 package dev.bobbin.testing.cluster;
 
+import com.google.common.reflect.Reflection;
 import dev.bobbin.core.config.ConfigKey;
-import dev.bobbin.core.session.Session;
-import dev.bobbin.core.vector.BatchSource;
-import dev.bobbin.plan.node.TableHandle;
-import dev.bobbin.plan.stage.Split;
+import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.spi.Catalog;
-import dev.bobbin.spi.ScanRequest;
-import dev.bobbin.spi.Table;
 import dev.bobbin.spi.registry.CatalogConfig;
 import dev.bobbin.spi.registry.Connector;
 import dev.bobbin.spi.registry.ConnectorContext;
+import dev.bobbin.spi.write.CommitFence;
+import dev.bobbin.spi.write.WritableCatalog;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Stands for a defect: the lookup of a table allocates without a reservation and without a yield point, until an allocation fails. */
+/**
+ * Stands for a defect: it allocates without a reservation and without a yield point, until an allocation fails. The lookup of a table
+ * does so in arrays whose size in bytes is the table's name, and the commit of CREATE SCHEMA does so once it has its permit. The name of
+ * the schema selects the kind of defect.
+ */
 public final class AllocatingConnector implements Connector {
     static final String TYPE = "allocating";
+    static final String MARKER_FILE_PROPERTY = "allocating.marker-file";
 
-    // Arrays of 1,000 bytes take up to 200 MB a second, about the rate of a parser.
-    private static final int ARRAYS_PER_PAUSE = 1000;
-    private static final long PAUSE_NANOS = 5_000_000;
+    private static final int COMMIT_ARRAY_BYTES = 1000;
+    private static final List<byte[]> LEAKED_ARRAYS = new ArrayList<>();
 
     @Override
     public List<String> getCatalogTypes() {
@@ -39,43 +46,71 @@ public final class AllocatingConnector implements Connector {
 
     @Override
     public Map<String, Catalog> createCatalogs(List<CatalogConfig> configs, ConnectorContext context) {
-        return configs.stream().collect(Collectors.toMap(CatalogConfig::name, _ -> new AllocatingCatalog()));
+        return configs.stream()
+                .collect(Collectors.toMap(
+                        CatalogConfig::name,
+                        config -> Reflection.newProxy(
+                                WritableCatalog.class,
+                                (proxy, method, arguments) -> callMethod(config.name(), proxy, method, arguments))));
     }
 
-    private static final class AllocatingCatalog implements Catalog {
-        @Override
-        public List<String> listSchemas() {
-            return List.of("job_thread", "other_thread");
-        }
-
-        @Override
-        public List<String> listTables(String schema) {
-            return List.of();
-        }
-
-        /** @param table the size of each array in bytes */
-        @Override
-        public Optional<Table> findTable(Session session, String schema, String table) {
-            Runnable allocation = () -> fillHeap(Integer.parseInt(table));
-            CompletableFuture.runAsync(
-                            allocation, schema.equals("job_thread") ? Runnable::run : Thread::startVirtualThread)
-                    .join();
-            return Optional.empty();
-        }
-
-        @Override
-        public BatchSource openSplit(TableHandle table, Split split, ScanRequest request) {
-            throw new AssertionError("The catalog has no tables");
-        }
-
-        private static void fillHeap(int arrayBytes) {
-            List<byte[]> arrays = new ArrayList<>();
-            while (arrays.size() < Integer.MAX_VALUE) {
-                arrays.add(new byte[arrayBytes]);
-                if (arrays.size() % ARRAYS_PER_PAUSE == 0) {
-                    LockSupport.parkNanos(PAUSE_NANOS);
+    private static @Nullable Object callMethod(String catalog, Object proxy, Method method, Object[] arguments)
+            throws Throwable {
+        return switch (method.getName()) {
+            case "listSchemas" -> List.of("job_thread", "other_thread", "leak", "large");
+            case "listTables" -> {
+                if (arguments[0].equals("large")) {
+                    holdMostOfHeapOnce();
                 }
+                yield List.of("listed");
             }
+            case "findTable" -> {
+                runDefect((String) arguments[1], Integer.parseInt((String) arguments[2]));
+                yield Optional.empty();
+            }
+            case "beginCreateSchema" ->
+                new ChangeHandle(catalog, (String) arguments[1], (String) arguments[0], new byte[0]);
+            case "commit" -> {
+                ((CommitFence) arguments[2]).checkLeadership();
+                runDefect(((ChangeHandle) arguments[0]).target(), COMMIT_ARRAY_BYTES);
+                throw new IllegalStateException("The commit's thread has ended without a result");
+            }
+            case "cleanUp" -> null;
+            case "hashCode" -> catalog.hashCode();
+            default -> InvocationHandler.invokeDefault(proxy, method, arguments);
+        };
+    }
+
+    /** Stands for valid planning that needs four fifths of the heap. Its first call creates the marker file, and never returns. */
+    private static void holdMostOfHeapOnce() throws IOException, InterruptedException {
+        Path markerFile = Path.of(System.getProperty(MARKER_FILE_PROPERTY));
+        if (!Files.exists(markerFile)) {
+            for (long count = Runtime.getRuntime().maxMemory() / 5 * 4 / (1 << 20); count > 0; count--) {
+                // With its header, an array takes one region of G1, and is tenured at once.
+                LEAKED_ARRAYS.add(new byte[(1 << 20) - 64]);
+            }
+            Thread.sleep(1000);
+            Files.createFile(markerFile);
+            Thread.sleep(Long.MAX_VALUE);
+        }
+    }
+
+    private static void runDefect(String schema, int arrayBytes) throws InterruptedException {
+        Runnable allocation = () -> fillHeap(new ArrayList<>(), arrayBytes);
+        switch (schema) {
+            case "other_thread" ->
+                CompletableFuture.runAsync(allocation, Thread::startVirtualThread)
+                        .join();
+            case "leak" -> fillHeap(LEAKED_ARRAYS, arrayBytes);
+            // The error ends a thread of its own, and so never reaches the job.
+            case "uncaught" -> Thread.startVirtualThread(allocation).join();
+            default -> allocation.run();
+        }
+    }
+
+    private static void fillHeap(List<byte[]> arrays, int arrayBytes) {
+        while (arrays.size() < Integer.MAX_VALUE) {
+            arrays.add(new byte[arrayBytes]);
         }
     }
 }

@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.cli.node.Role;
+import dev.bobbin.coordinator.CoordinatorErrorCode;
+import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.testing.ProcessCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -20,19 +25,22 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A statement whose planning allocates without a limit fails, and leaves a majority of the coordinators. Nothing restarts them meanwhile. */
+/** A statement whose planning or commit allocates without a limit fails, and leaves all coordinators. No other process restarts them. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CoordinatorHeapIT {
     private ProcessCluster cluster;
+    private Path markerFile;
 
     @BeforeAll
     void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        markerFile = directory.resolve("heap-is-held");
         cluster = ProcessCluster.start(
                 directory,
                 "--workers=1",
                 "--worker-memory=512MB",
-                "--set=jvm.options.coordinator=-Xmx1g",
+                "--set=jvm.options.coordinator=-Xmx1g -D%s=%s"
+                        .formatted(AllocatingConnector.MARKER_FILE_PROPERTY, markerFile),
                 "--set=catalog.defect.type=" + AllocatingConnector.TYPE);
     }
 
@@ -44,30 +52,69 @@ class CoordinatorHeapIT {
     @ParameterizedTest
     @ValueSource(strings = {"job_thread.\"2000000000\"", "other_thread.\"600000000\""})
     void largeArrayStopsNoCoordinator(String table) throws SQLException {
-        assertFailsAlone(table);
+        long restartCount = cluster.countHeapRestarts();
+
+        assertFailsAlone("SELECT * FROM defect." + table, StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES);
 
         assertThat(listRunningCoordinators()).hasSize(3);
+        assertThat(cluster.countHeapRestarts()).isEqualTo(restartCount);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"job_thread.\"1000\"", "other_thread.\"1000\""})
-    void exhaustedHeapStopsOnlyOneCoordinator(String table) throws SQLException, IOException {
-        assertFailsAlone(table);
-        ProcessCluster.waitUntil(
-                "a coordinator has exited", () -> listRunningCoordinators().size() < 3);
-
-        assertThat(cluster.query("SELECT count(*) FROM tpch.tiny.nation")).containsExactly(List.of(25L));
-        assertThat(listRunningCoordinators()).hasSize(2);
-        cluster.restartDeadNodes();
+    @ValueSource(strings = {"job_thread", "other_thread", "leak"})
+    void planningThatExhaustsTheHeapLeavesAllCoordinators(String schema) throws SQLException {
+        assertCoordinatorsReturn(
+                "SELECT * FROM defect.%s.\"1000\"".formatted(schema), StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES);
     }
 
-    private void assertFailsAlone(String table) throws SQLException {
-        assertThatThrownBy(() -> cluster.query("SELECT * FROM defect." + table))
+    @ParameterizedTest
+    @ValueSource(strings = {"permitted", "uncaught"})
+    void permittedCommitThatExhaustsTheHeapLeavesAllCoordinators(String schema) throws SQLException {
+        assertCoordinatorsReturn("CREATE SCHEMA defect." + schema, CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void planningSurvivesTheKillOfALeaderWhoseHeapIsNearlyFull() throws Exception {
+        FutureTask<List<List<Object>>> tables = new FutureTask<>(() -> cluster.query("SHOW TABLES FROM defect.large"));
+        Thread.startVirtualThread(tables);
+        ProcessCluster.waitUntil("the heap is nearly full", () -> Files.exists(markerFile));
+
+        cluster.kill(cluster.awaitLeader(ProcessCluster.FIRST_CLUSTER));
+
+        try {
+            assertThat(tables.get()).containsExactly(List.of("listed"));
+        } finally {
+            cluster.restartDeadNodes();
+        }
+    }
+
+    private void assertCoordinatorsReturn(String sql, ErrorCode expectedCode) throws SQLException {
+        long restartCount = cluster.countHeapRestarts();
+
+        assertFailsAlone(sql, expectedCode);
+
+        ProcessCluster.waitUntil("a coordinator has restarted", () -> cluster.countHeapRestarts() > restartCount);
+        awaitAllCoordinators();
+        assertThat(cluster.query("SELECT count(*) FROM tpch.tiny.nation")).containsExactly(List.of(25L));
+    }
+
+    private void awaitAllCoordinators() {
+        ProcessCluster.waitUntil(
+                "all coordinators run and vote",
+                () -> listRunningCoordinators().size() == 3
+                        && cluster.getNodes(Role.COORDINATOR).stream().allMatch(CoordinatorHeapIT::isVoting));
+    }
+
+    private static boolean isVoting(LocalNode node) {
+        String log = ProcessCluster.readLog(node);
+        return log.lastIndexOf("takes part in Raft") > log.lastIndexOf(OutOfMemoryError.class.getName());
+    }
+
+    private void assertFailsAlone(String sql, ErrorCode expectedCode) throws SQLException {
+        assertThatThrownBy(() -> cluster.query(sql))
                 .isInstanceOfSatisfying(
                         SQLException.class,
-                        e -> assertThat(e.getErrorCode())
-                                .as(e.getMessage())
-                                .isEqualTo(StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES.getNumber()));
+                        e -> assertThat(e.getErrorCode()).as(e.getMessage()).isEqualTo(expectedCode.getNumber()));
         assertThat(cluster.query("SELECT count(*) FROM tpch.tiny.nation")).containsExactly(List.of(25L));
     }
 

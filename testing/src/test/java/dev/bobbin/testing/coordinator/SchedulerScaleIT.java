@@ -113,6 +113,7 @@ class SchedulerScaleIT {
         assertThat(cluster.getNodes(Role.COORDINATOR))
                 .filteredOn(node -> node.getProcess().isAlive())
                 .hasSize(2);
+        assertThat(cluster.countHeapRestarts()).isZero();
     }
 
     @Test

@@ -142,6 +142,10 @@ public final class Deployment implements AutoCloseable {
         }
     }
 
+    public long countHeapRestarts() {
+        return processes.countHeapRestarts();
+    }
+
     List<LocalNode> getNodes() {
         return Stream.of(Role.values()).flatMap(role -> getNodes(role).stream()).toList();
     }

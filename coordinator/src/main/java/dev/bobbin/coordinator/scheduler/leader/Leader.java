@@ -15,7 +15,6 @@ import dev.bobbin.coordinator.scheduler.capacity.SpoolCapacity;
 import dev.bobbin.coordinator.scheduler.capacity.SpoolQuotas;
 import dev.bobbin.coordinator.scheduler.commit.ChangeCleaner;
 import dev.bobbin.coordinator.scheduler.commit.ChangeCommitter;
-import dev.bobbin.coordinator.scheduler.query.HeapSuspects;
 import dev.bobbin.coordinator.scheduler.query.HistoryQuota;
 import dev.bobbin.coordinator.scheduler.query.LiveQueries;
 import dev.bobbin.coordinator.scheduler.query.QueryDeadlines;
@@ -80,7 +79,6 @@ final class Leader {
     private final StepPlanner stepPlanner;
     private final QueryDeadlines deadlines;
     private final QueryResumer resumer;
-    private final HeapSuspects heapSuspects;
     private final ChangeCommitter committer;
     private final ChangeCleaner cleaner;
     private final StatusReporter reporter;
@@ -120,7 +118,6 @@ final class Leader {
                 new StatementStarter(context, planning, admissionQueue, endedQueries, statementQuota, spool.getNodes());
         stepPlanner = new StepPlanner(context, planning, tasks, spool, statementQuota, this::describeRun);
         deadlines = new QueryDeadlines(context, queries);
-        heapSuspects = new HeapSuspects(context, queries, planning);
         committer = new ChangeCommitter(
                 context,
                 catalogChanges,
@@ -239,7 +236,6 @@ final class Leader {
             endedQueries.restartTimers();
         }
         lastTickMillis = context.getMillis();
-        heapSuspects.updateSuspects();
         if (!workerMonitor.checkLiveness()) {
             LOG.warn("Most workers are silent; stepping down in case another coordinator can reach them");
             workerMonitor.restartTimers();

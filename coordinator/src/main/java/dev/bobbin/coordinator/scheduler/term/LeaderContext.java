@@ -118,6 +118,7 @@ public final class LeaderContext {
         try {
             action.run();
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError | LinkageError e) {
+            environment.awaitRestartIfHeapExhausted(e);
             environment.reportException(queryId, e);
             failQuery(queryId, describeException(e));
         }
@@ -132,6 +133,7 @@ public final class LeaderContext {
                     if (thrown == null) {
                         onSuccess.accept(value);
                     } else {
+                        environment.awaitRestartIfHeapExhausted(thrown);
                         onFailure.accept(describeException(thrown));
                     }
                 })));

@@ -1,0 +1,2 @@
+/** The operating system's process of a node. */
+package dev.bobbin.core.process;
