@@ -10,9 +10,8 @@
   lose its pruning.
 - **Second fix:** An unreadable value in a hidden row still failed every query of its column. Below a barrier, the scan now returns NULL and a flag for it, and
   `ScanErrorDeferral` raises the error above the barrier. A value that the rule itself compares in the engine still fails, since it decides whether its row is hidden.
-- **Still open:** The flag does not pass through a union. An independent tester found that for a filter above one, which now gets a barrier in each branch.
-  A join above a union still fails every query of the column, whatever the user's conditions.
-  `anUnreadableValueOfARowThatAJoinHidesAboveAUnionFailsNoQuery` is expected to fail.
+- **Third fix:** The flag did not pass through a union. An independent tester found that for a filter above one, which now gets a barrier in each branch.
+  Below a join, the union gets a column for the flag.
 - **Cost:** Below a rule that is not pushed down, a lookup reads the whole table, and its dates, times, decimals, arrays and JSON values are decoded twice.
 - **Test:** `PostgresCatalogIT.aFailureDoesNotShowWhetherAHiddenRowMatches`. Also `anUnreadableValueOfAHiddenRowFailsNoQuery` and
-  `anUnreadableValueOfAVisibleRowFailsTheQuery`.
+  `anUnreadableValueOfAVisibleRowFailsTheQuery`, and `anUnreadableValueOfARowThatAJoinHidesAboveAUnionFailsNoQuery`.

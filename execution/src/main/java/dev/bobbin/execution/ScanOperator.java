@@ -1,5 +1,7 @@
 package dev.bobbin.execution;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.primitives.Ints;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.execution.filter.ColumnFilter;
@@ -17,6 +19,7 @@ import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.node.TableScan;
 import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.DeferredColumns;
 import dev.bobbin.spi.ScanFilter;
 import dev.bobbin.spi.ScanProgressListener;
 import dev.bobbin.spi.ScanRequest;
@@ -52,13 +55,20 @@ public final class ScanOperator {
                 .toList());
         boolean fullyPushed = volatilePredicate.equals(Expression.TRUE);
         ScanRequest request = new ScanRequest(
-                scan.columns(),
+                DeferredColumns.listStoredColumns(scan.columns()),
                 fullyPushed
                         ? scan.outputColumns()
                         : IntStream.range(0, scan.columns().size()).boxed().toList(),
                 createFilters(scan, pushedConjuncts, runtimeFilters, task),
                 createPruningPredicate(scan, pushedConjuncts, runtimeFilters),
-                yieldHook);
+                yieldHook,
+                DeferredColumns.mapFlagsToValues(scan.columns()));
+        checkState(
+                request.filters().stream()
+                        .flatMap(filter -> filter.columns().stream())
+                        .noneMatch(request::isDeferred),
+                "A filter of %s reads a deferred column",
+                scan.table());
         BatchSource rows = openSplits(scan.table(), splits, request, task);
         if (fullyPushed) {
             return rows;

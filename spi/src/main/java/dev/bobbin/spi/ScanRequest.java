@@ -3,6 +3,7 @@ package dev.bobbin.spi;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -12,16 +13,43 @@ import java.util.stream.IntStream;
  * @param filters the scan applies all of them, in this order, each to the rows that passed the previous ones
  * @param pruningPredicate a predicate over {@code columns}; the scan may skip any rows for which it is not true
  * @param progressListener the scan calls it at least once for each batch of input, also if no row passes; it may block or throw
+ * @param valueColumnsByFlag for each flag of a {@linkplain DeferredColumns deferred column}, its value; both are indexes into {@code columns}, which
+ *     has the stored column at each. No filter or predicate reads them.
  */
 public record ScanRequest(
         List<Column> columns,
         List<Integer> outputColumns,
         List<ScanFilter> filters,
         Expression pruningPredicate,
-        ScanProgressListener progressListener) {
+        ScanProgressListener progressListener,
+        Map<Integer, Integer> valueColumnsByFlag) {
+    /** Creates a request without deferred columns. */
+    public ScanRequest(
+            List<Column> columns,
+            List<Integer> outputColumns,
+            List<ScanFilter> filters,
+            Expression pruningPredicate,
+            ScanProgressListener progressListener) {
+        this(columns, outputColumns, filters, pruningPredicate, progressListener, Map.of());
+    }
+
     /** Returns a request for every row of {@code columns}. */
     public static ScanRequest ofColumns(List<Column> columns) {
         List<Integer> outputColumns = IntStream.range(0, columns.size()).boxed().toList();
         return new ScanRequest(columns, outputColumns, List.of(), Expression.TRUE, _ -> {});
+    }
+
+    /** @param newColumns starts with {@link #columns} */
+    public ScanRequest withFilters(List<Column> newColumns, List<ScanFilter> newFilters) {
+        return new ScanRequest(
+                newColumns, outputColumns, newFilters, pruningPredicate, progressListener, valueColumnsByFlag);
+    }
+
+    public ScanRequest withProgressListener(ScanProgressListener listener) {
+        return new ScanRequest(columns, outputColumns, filters, pruningPredicate, listener, valueColumnsByFlag);
+    }
+
+    public boolean isDeferred(int column) {
+        return valueColumnsByFlag.containsKey(column) || valueColumnsByFlag.containsValue(column);
     }
 }

@@ -3,6 +3,7 @@ package dev.bobbin.spi;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.plan.node.TableHandle;
@@ -40,12 +41,17 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public boolean canRefuseValues(Column column) {
-        return contents.canRefuseValues(column);
+        return !DeferredColumns.isDeferred(column) && contents.canRefuseValues(column);
+    }
+
+    @Override
+    public Optional<DeferredColumn> findDeferredColumn(Column column) {
+        return canRefuseValues(column) ? Optional.of(DeferredColumns.deferColumn(column)) : Optional.empty();
     }
 
     @Override
     public boolean isPathColumn(Column column) {
-        return contents.isPathColumn(column);
+        return !DeferredColumns.isDeferred(column) && contents.isPathColumn(column);
     }
 
     @Override
@@ -70,12 +76,14 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public ColumnStatistics getColumnStatistics(Column column) {
-        return contents.getColumnStatistics(column);
+        return DeferredColumns.isFlag(column)
+                ? new ColumnStatistics(1, 0, 1, Value.NULL, Value.NULL)
+                : contents.getColumnStatistics(DeferredColumns.getStoredColumn(column));
     }
 
     @Override
     public Optional<ColumnBounds> findColumnBounds(Column column) {
-        return contents.findColumnBounds(column);
+        return DeferredColumns.isDeferred(column) ? Optional.empty() : contents.findColumnBounds(column);
     }
 
     @Override
@@ -85,7 +93,9 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public Batch getSample(List<Column> columns) {
-        return contents.getSample(columns);
+        return columns.stream().anyMatch(DeferredColumns::isDeferred)
+                ? TableDescription.createEmptySample(columns)
+                : contents.getSample(columns);
     }
 
     @Override
@@ -106,6 +116,6 @@ public record StoredTable(TableHandle handle, TableContents contents, Session se
 
     @Override
     public SplitSource openSplitSource(List<Column> columns, Expression filter) {
-        return contents.openSplitSource(session, columns, filter);
+        return contents.openSplitSource(session, DeferredColumns.listStoredColumns(columns), filter);
     }
 }

@@ -23,7 +23,7 @@ public interface Table extends TableDescription {
     /**
      * Two columns that a scan reads without an error in place of another.
      *
-     * @param value NULL for an unreadable value, for which {@code isUnreadable} is true
+     * @param value arbitrary for an unreadable value, for which {@code isUnreadable} is true
      */
     record DeferredColumn(Column value, Column isUnreadable, StandardErrorCode errorCode, String message) {}
 
@@ -50,7 +50,7 @@ public interface Table extends TableDescription {
         return false;
     }
 
-    /** Lets the engine raise the error of an {@linkplain #canHaveUnreadableValues unreadable value} only for a row that the user may see. */
+    /** Lets the engine raise the error of an {@linkplain #canHaveUnreadableValues unreadable} or {@linkplain #canRefuseValues refused} value only for a row that the user may see. */
     default Optional<DeferredColumn> findDeferredColumn(Column column) {
         return Optional.empty();
     }

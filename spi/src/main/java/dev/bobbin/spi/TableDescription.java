@@ -36,7 +36,7 @@ public interface TableDescription {
 
     /**
      * Returns whether a scan can fail for single values of {@code column}, and does so only in the rows that pass its filter. Where rows are hidden
-     * from the user above such a scan, its filter reads only {@link #isPathColumn path columns}.
+     * from the user above such a scan, the error is deferred, or else its filter reads only {@link #isPathColumn path columns}.
      */
     default boolean canRefuseValues(Column column) {
         return false;

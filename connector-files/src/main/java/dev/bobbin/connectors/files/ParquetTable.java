@@ -14,6 +14,7 @@ import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetField;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.type.PrimitiveTypes;
+import dev.bobbin.formats.parquet.type.WriterCalendar;
 import dev.bobbin.formats.table.ColumnarFile;
 import dev.bobbin.formats.table.ColumnarTable;
 import dev.bobbin.plan.expression.Expression;
@@ -152,7 +153,7 @@ final class ParquetTable extends CountedTable implements TableContents, Columnar
         return sampler.getSample(column);
     }
 
-    /** Numbers and text are refused only if they are converted to another type. */
+    /** Numbers and text are refused only if they are converted to another type, and dates also if their calendar is unknown. */
     @Override
     public boolean canRefuseValues(Column column) {
         boolean isPlain = Types.isNumeric(column.type())
@@ -160,10 +161,17 @@ final class ParquetTable extends CountedTable implements TableContents, Columnar
                 || column.type() == SimpleType.BOOLEAN
                 || column.type() == SimpleType.DATE;
         return files.stream()
-                .flatMap(file -> file.findField(column).stream())
-                .anyMatch(field -> !(isPlain
-                        && field instanceof ParquetField.Primitive stored
-                        && column.type().equals(PrimitiveTypes.getType(stored.element()))));
+                .anyMatch(file -> file.findField(column)
+                        .filter(field -> !(isPlain
+                                && field instanceof ParquetField.Primitive stored
+                                && column.type().equals(PrimitiveTypes.getType(stored.element()))
+                                && (column.type() != SimpleType.DATE || hasKnownCalendar(file, stored))))
+                        .isPresent());
+    }
+
+    private static boolean hasKnownCalendar(ParquetFile file, ParquetField.Primitive field) {
+        return file.footer().rowGroups().stream()
+                .allMatch(group -> group.chunks().get(field.leafIndex()).calendar() != WriterCalendar.UNKNOWN);
     }
 
     @Override

@@ -279,14 +279,12 @@ final class TextFormat implements TableFormat {
             throw entry.createChangedError();
         }
         TextFile file = new TextFile(storage, entry);
+        if (!request.valueColumnsByFlag().isEmpty()) {
+            file.omitLineNumbers();
+        }
         BatchSource rows = new FilteringScan(
                 openFile(directory, file, target, request.columns()),
-                new ScanRequest(
-                        request.columns(),
-                        request.outputColumns(),
-                        request.filters(),
-                        request.pruningPredicate(),
-                        new TextScanProgress(file, target.range(), request.progressListener())));
+                request.withProgressListener(new TextScanProgress(file, target.range(), request.progressListener())));
         return directory.mayHaveCopies()
                 ? hashes.addReport(rows, split, entry, target.file(), request.progressListener())
                 : rows;

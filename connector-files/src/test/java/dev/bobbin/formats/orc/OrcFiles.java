@@ -78,6 +78,11 @@ final class OrcFiles {
             case Value.LongValue(long number)
             when vector instanceof DecimalColumnVector -> setValue(vector, row, Value.of(BigInteger.valueOf(number)));
             case Value.LongValue(long number) -> ((LongColumnVector) vector).vector[row] = number;
+            case Value.Int128Value(long micros, long picos)
+            when vector instanceof TimestampColumnVector times -> {
+                setValue(vector, row, Value.of(micros));
+                times.nanos[row] += (int) (picos >>> 32) / 1000;
+            }
             case Value.Int128Value number ->
                 ((DecimalColumnVector) vector)
                         .set(row, HiveDecimal.create(number.toBigInteger(), ((DecimalColumnVector) vector).scale));

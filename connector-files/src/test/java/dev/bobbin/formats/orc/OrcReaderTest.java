@@ -7,6 +7,7 @@ import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
 import com.google.common.primitives.Longs;
 import dev.bobbin.core.error.BobbinException;
+import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
@@ -240,6 +241,28 @@ class OrcReaderTest {
                                 "1955-05-05T10:00:00.25Z",
                                 "1975-05-05T10:00:00.000250Z")
                         .map(text -> List.of(Value.of(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse(text)))))
+                        .toList());
+    }
+
+    @Test
+    void aTimestampWithNanosecondsFailsOnlyItsOwnRow() throws IOException {
+        List<List<Value>> rows = IntStream.range(0, 20_000)
+                .mapToObj(id -> List.of(id == 15_000 ? new Value.Int128Value(id, 1000L << 32) : (Value) Value.of(id)))
+                .toList();
+        OrcFiles.writeFile(root.resolve("s/t/a.orc"), "struct<time:timestamp>", Map.of(), rows);
+        Catalog catalog = Scans.createFilesCatalog(root);
+        Table table = Scans.getTable(catalog, "s", "t");
+        assertThat(Scans.readSelectedRows(catalog, table, row -> row == 15_001)).containsExactly(rows.get(15_001));
+
+        Column time = table.getColumns().getFirst();
+        List<List<Value>> flaggedRows = Scans.readRows(
+                catalog,
+                table,
+                new ScanRequest(List.of(time, time), List.of(0, 1), List.of(), Expression.TRUE, _ -> {}, Map.of(1, 0)));
+        assertSameRows(
+                flaggedRows,
+                IntStream.range(0, rows.size())
+                        .mapToObj(id -> List.<Value>of(Value.of(id == 15_000 ? 0 : id), Value.of(id == 15_000)))
                         .toList());
     }
 

@@ -106,8 +106,16 @@ final class OrcColumn {
                 };
             default -> throw new ParquetErrors.UnsupportedFeatureException("the type " + kind);
         };
-        boolean isConverted = values instanceof OrcTimestamps || values instanceof OrcDictionary;
-        return new OrcColumn(stripe, columnId, type, values, isConverted ? ValueConverter.IDENTITY : converter);
+        return new OrcColumn(
+                stripe,
+                columnId,
+                type,
+                values,
+                switch (values) {
+                    case OrcTimestamps timestamps -> field.addSubstitution(timestamps::convertValues, type);
+                    case OrcDictionary _ -> ValueConverter.IDENTITY;
+                    default -> converter;
+                });
     }
 
     static RuntimeException createUnreadableError(ParquetField field) {

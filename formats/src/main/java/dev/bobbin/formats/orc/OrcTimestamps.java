@@ -2,6 +2,7 @@ package dev.bobbin.formats.orc;
 
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.vector.FlatVector;
 import dev.bobbin.core.vector.Int128Vector;
 import dev.bobbin.core.vector.LongVector;
 import dev.bobbin.core.vector.Vector;
@@ -18,8 +19,8 @@ import java.util.TimeZone;
 import org.apache.orc.OrcProto;
 
 /**
- * Timestamps, which are stored as seconds since the start of 2015 in the writer's time zone, and nanoseconds. The result has the table's
- * type, and the date and time of day that the writer saw. An instant is stored, and stays, in UTC.
+ * Timestamps, which are stored as seconds since the start of 2015 in the writer's time zone, and nanoseconds. The result has
+ * the date and time of day that the writer saw. An instant is stored, and stays, in UTC.
  */
 final class OrcTimestamps implements OrcValues {
     private static final LocalDate BASE_DATE = LocalDate.of(2015, 1, 1);
@@ -95,14 +96,25 @@ final class OrcTimestamps implements OrcValues {
             fractions[i] = (remainder * 1000) << 32;
             remainderBits |= remainder;
         }
-        if (keepsNanoseconds) {
-            return converter.convert(new Int128Vector(count, values, fractions, null));
+        return keepsNanoseconds || (remainderBits != 0 && !isCoerced)
+                ? new Int128Vector(count, values, fractions, null)
+                : new LongVector(count, values, null);
+    }
+
+    /** Converts some results of {@link #readValues} to the table's type. */
+    FlatVector convertValues(FlatVector values) {
+        if (keepsNanoseconds || !(values instanceof Int128Vector wide)) {
+            return converter.convert(values);
         }
-        if (remainderBits != 0 && !isCoerced) {
-            throw new ParquetErrors.TypeMismatchException(
-                    "a timestamp has nanoseconds; declare the column as timestamp(9) in _schema.json");
+        long[] micros = new long[wide.size()];
+        for (int i = 0; i < micros.length; i++) {
+            if (wide.low()[i] != 0) {
+                throw new ParquetErrors.TypeMismatchException(
+                        "a timestamp has nanoseconds; declare the column as timestamp(9) in _schema.json");
+            }
+            micros[i] = wide.getHigh(i);
         }
-        return converter.convert(new LongVector(count, values, null));
+        return converter.convert(new LongVector(micros.length, micros, null));
     }
 
     private long toLocalSecond(long epochSecond) {

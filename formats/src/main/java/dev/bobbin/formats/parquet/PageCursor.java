@@ -158,7 +158,8 @@ final class PageCursor implements AutoCloseable {
         ValueDecoder decoder = PlainDecoder.create(field.element(), copy, new ScratchArrays());
         try {
             dictionary = converter.convert(decoder.read(count, null, count).flatten());
-        } catch (ParquetErrors.TypeMismatchException _) {
+        } catch (RuntimeException e) {
+            ParquetErrors.requireValueError(e);
             // A categorical column has entries that no row refers to, so only the values that are read must convert.
             dictionary = PlainDecoder.create(field.element(), PageContent.of(page.copy()), new ScratchArrays())
                     .read(count, null, count)

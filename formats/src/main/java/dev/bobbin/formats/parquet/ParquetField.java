@@ -9,15 +9,18 @@ import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.formats.parquet.type.HiveCoercions;
 import dev.bobbin.formats.parquet.type.PrimitiveTypes;
 import dev.bobbin.formats.parquet.type.ValueConverter;
+import dev.bobbin.formats.parquet.type.ValueSubstitution;
 import dev.bobbin.formats.parquet.type.WriterCalendar;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
 
 /** A column of a file or a part of one, with the legacy forms of lists and maps resolved. */
 public sealed interface ParquetField {
@@ -71,11 +74,38 @@ public sealed interface ParquetField {
     default ParquetField withHeader(Header header) {
         return switch (this) {
             case Primitive field ->
-                new Primitive(header, field.element(), field.leafIndex(), field.repetitionLevel(), field.isCoerced());
+                new Primitive(
+                        header,
+                        field.element(),
+                        field.leafIndex(),
+                        field.repetitionLevel(),
+                        field.isCoerced(),
+                        field.substitution());
             case Struct field -> new Struct(header, field.fields());
             case Ambiguous _ -> new Ambiguous(header);
             case ListField field -> new ListField(header, field.repetition(), field.element());
             case MapField field -> new MapField(header, field.repetition(), field.key(), field.value());
+        };
+    }
+
+    default ParquetField mapLeaves(UnaryOperator<Primitive> mapper) {
+        return switch (this) {
+            case Primitive field -> mapper.apply(field);
+            case Ambiguous _ -> this;
+            case Struct struct ->
+                new Struct(
+                        struct.header(),
+                        struct.fields().stream()
+                                .map(field -> field.mapLeaves(mapper))
+                                .toList());
+            case ListField list ->
+                new ListField(list.header(), list.repetition(), list.element().mapLeaves(mapper));
+            case MapField map ->
+                new MapField(
+                        map.header(),
+                        map.repetition(),
+                        map.key().mapLeaves(mapper),
+                        map.value().mapLeaves(mapper));
         };
     }
 
@@ -98,13 +128,34 @@ public sealed interface ParquetField {
     /**
      * @param leafIndex the index of the field's chunk in each row group
      * @param isCoerced whether {@link HiveCoercions} apply
+     * @param substitution null if a refused value fails the read
      */
-    record Primitive(Header header, SchemaElement element, int leafIndex, int repetitionLevel, boolean isCoerced)
+    record Primitive(
+            Header header,
+            SchemaElement element,
+            int leafIndex,
+            int repetitionLevel,
+            boolean isCoerced,
+            @Nullable ValueSubstitution substitution)
             implements ParquetField {
+        public Primitive(Header header, SchemaElement element, int leafIndex, int repetitionLevel, boolean isCoerced) {
+            this(header, element, leafIndex, repetitionLevel, isCoerced, null);
+        }
+
+        public Primitive withSubstitution(ValueSubstitution newSubstitution) {
+            return new Primitive(header, element, leafIndex, repetitionLevel, isCoerced, newSubstitution);
+        }
+
         public ValueConverter createConverter(Type target, WriterCalendar calendar) {
-            return isCoerced
-                    ? HiveCoercions.createConverter(element, target, calendar)
-                    : ValueConverter.create(element, target, calendar);
+            return addSubstitution(
+                    isCoerced
+                            ? HiveCoercions.createConverter(element, target, calendar)
+                            : ValueConverter.create(element, target, calendar),
+                    target);
+        }
+
+        public ValueConverter addSubstitution(ValueConverter converter, Type target) {
+            return substitution == null ? converter : substitution.wrapConverter(converter, target);
         }
     }
 

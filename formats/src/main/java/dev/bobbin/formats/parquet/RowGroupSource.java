@@ -1,5 +1,7 @@
 package dev.bobbin.formats.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
@@ -46,6 +48,7 @@ public final class RowGroupSource implements ColumnSource {
     private final long[] readerPositions;
     private final int[] variableWidthColumns;
     private final IntPredicate isReadAfterFilters;
+    private final IntPredicate isFlagged;
     private final ScanProgressListener progressListener;
     private final PrefetchQueue.SplitFetches fetches = PrefetchQueue.getCurrentSplit();
 
@@ -63,7 +66,7 @@ public final class RowGroupSource implements ColumnSource {
 
     /** Takes ownership of {@code file}, and closes it with this source. */
     public RowGroupSource(InputFile file, ParquetFooter.RowGroup rowGroup, List<ColumnBinding> bindings) {
-        this(file, rowGroup, bindings, _ -> false, false, Expression.TRUE, _ -> {});
+        this(file, rowGroup, bindings, _ -> false, _ -> false, false, Expression.TRUE, _ -> {});
     }
 
     private RowGroupSource(
@@ -71,11 +74,13 @@ public final class RowGroupSource implements ColumnSource {
             ParquetFooter.RowGroup rowGroup,
             List<ColumnBinding> bindings,
             IntPredicate isReadAfterFilters,
+            IntPredicate isFlagged,
             boolean isKeyLookup,
             Expression pruningPredicate,
             ScanProgressListener progressListener) {
         this.progressListener = progressListener;
         this.isKeyLookup = isKeyLookup;
+        this.isFlagged = isFlagged;
         this.isReadAfterFilters = isReadAfterFilters;
         this.file = file;
         this.rowGroup = rowGroup;
@@ -141,6 +146,7 @@ public final class RowGroupSource implements ColumnSource {
                 rowGroup,
                 bindings,
                 isReadAfterFilters,
+                request::isDeferred,
                 isKeyLookup,
                 request.pruningPredicate(),
                 request.progressListener());
@@ -159,12 +165,7 @@ public final class RowGroupSource implements ColumnSource {
                     var _ = Buffers.fillSequence(selectedRows, 0, count);
                     return count;
                 }));
-        return new ScanRequest(
-                request.columns(),
-                request.outputColumns(),
-                filters,
-                request.pruningPredicate(),
-                request.progressListener());
+        return request.withFilters(request.columns(), filters);
     }
 
     /** Few writers store distinct counts, but a column with few distinct values takes less than one byte a row. */
@@ -198,7 +199,9 @@ public final class RowGroupSource implements ColumnSource {
         batchStart = fullBatchStart + firstRow;
         batchSize = maxRowCount;
         for (int column : variableWidthColumns) {
-            if ((isKeyLookup || readers[column] instanceof NestedColumnReader) && isReadAfterFilters.test(column)) {
+            boolean mayBeNested =
+                    readers[column] instanceof NestedColumnReader || readers[column] instanceof FlaggingColumnReader;
+            if ((isKeyLookup || mayBeNested) && isReadAfterFilters.test(column)) {
                 batchSize = Math.min(batchSize, getRowLimit(column, false));
             }
         }
@@ -254,6 +257,15 @@ public final class RowGroupSource implements ColumnSource {
         };
     }
 
+    @Override
+    public FlaggedValues readFlaggedColumn(int column, int @Nullable [] rows, int count) {
+        if (!(bindings.get(column) instanceof ColumnBinding.Stored stored)) {
+            return ColumnSource.super.readFlaggedColumn(column, rows, count);
+        }
+        Vector values = readStored(column, stored, rows, count);
+        return new FlaggedValues(values, ((FlaggingColumnReader) requireNonNull(readers[column])).getUnreadableFlags());
+    }
+
     private Vector readInherited(int column, ColumnBinding.Inherited binding, int @Nullable [] rows, int count) {
         LongVector result = getRowPositions(rows, count);
         long[] values = result.values();
@@ -290,7 +302,7 @@ public final class RowGroupSource implements ColumnSource {
     private ColumnReader seekReader(int column, ColumnBinding.Stored binding) {
         ColumnReader reader = readers[column];
         if (reader == null) {
-            reader = layout.createReader(binding);
+            reader = isFlagged.test(column) ? new FlaggingColumnReader(layout, binding) : layout.createReader(binding);
             readers[column] = reader;
             progressListener.recordBytes(layout.listByteRanges(binding).stream()
                     .mapToLong(InputFile.Range::length)

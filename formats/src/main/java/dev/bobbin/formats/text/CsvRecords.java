@@ -62,6 +62,9 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     /** By cell index, whether the first rows have a number whose point cannot group digits. */
     private final Map<Integer, Boolean> decimalPointsByIndex = new HashMap<>();
 
+    /** The results of {@link #hasOrdinaryText}, which reads the whole file. */
+    private final Map<Integer, Boolean> ordinaryTextByIndex = new HashMap<>();
+
     /** The rows that were read ahead, and are not yet returned. */
     private final Deque<Cells> bufferedRows = new ArrayDeque<>();
 
@@ -188,7 +191,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                             || TypeInference.inferType(List.of(text)) instanceof VarcharType)) {
                 return true;
             }
-            if (!hasOrdinaryText(index)) {
+            if (!ordinaryTextByIndex.computeIfAbsent(index, this::hasOrdinaryText)) {
                 return false;
             }
         }

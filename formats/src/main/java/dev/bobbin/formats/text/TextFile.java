@@ -45,6 +45,8 @@ public final class TextFile implements AutoCloseable {
     /** The bytes of the buffer from {@link #position} to this index are ASCII, and need no UTF-8 check. */
     private int asciiEnd;
 
+    private boolean omitsLineNumbers;
+
     private final Runnable largeRowListener;
 
     public TextFile(FileStorage storage, FileEntry entry) {
@@ -190,6 +192,11 @@ public final class TextFile implements AutoCloseable {
 
     /** Names the line at {@code offset}. A split does not know the lines before it, so this reads the file again up to there. */
     BobbinException createError(long offset, String cause) {
+        if (omitsLineNumbers) {
+            return new BobbinException(
+                    ConnectorErrorCode.FILE_CORRUPT,
+                    "File %s, offset %d: %s".formatted(file.getEntry().location(), offset, cause));
+        }
         long line = 1;
         try (TextFile reopenedFile = reopen()) {
             reopenedFile.prefetchRows(offset);
@@ -207,6 +214,11 @@ public final class TextFile implements AutoCloseable {
         return new BobbinException(
                 ConnectorErrorCode.FILE_CORRUPT,
                 "File %s, line %d: %s".formatted(file.getEntry().location(), line, cause));
+    }
+
+    /** For a reader that continues after errors, since finding a line number reads the file again. */
+    public void omitLineNumbers() {
+        omitsLineNumbers = true;
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.bobbin.planner.logical;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.spi.Table;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -15,6 +16,12 @@ public record ScanNode(Table table, List<Column> columns, List<ColumnReference> 
 
     public Column getColumn(ColumnReference output) {
         return columns.get(outputs.indexOf(output));
+    }
+
+    public boolean readsOnlyPathColumns(Expression expression) {
+        return Columns.retain(outputs, Expressions.getReferencedColumns(expression)).stream()
+                .map(this::getColumn)
+                .allMatch(table::isPathColumn);
     }
 
     @Override

@@ -215,7 +215,7 @@ public final class PhysicalTranslator {
                     .toList();
             if (unfilteredScans.contains(scan)) {
                 pushed = pushed.stream()
-                        .filter(conjunct -> readsOnlyPathColumns(conjunct, scan))
+                        .filter(scan::readsOnlyPathColumns)
                         .map(Calls::acceptFailingRows)
                         .toList();
             } else {
@@ -236,12 +236,6 @@ public final class PhysicalTranslator {
                 : new Translated(
                         new Filter(input.node(), input.translate(Expressions.combineConjuncts(conjuncts))),
                         input.layout());
-    }
-
-    private static boolean readsOnlyPathColumns(Expression conjunct, ScanNode scan) {
-        return Columns.retain(scan.outputs(), Expressions.getReferencedColumns(conjunct)).stream()
-                .map(scan::getColumn)
-                .allMatch(scan.table()::isPathColumn);
     }
 
     private Translated translateAggregate(AggregateNode aggregate) {

@@ -33,7 +33,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 
 /** Offers the filters, aggregations and limits above scans to their tables. */
@@ -49,22 +49,33 @@ public final class ConnectorPushdown {
                 root,
                 node -> node instanceof BarrierNode barrier && canHaveUnreadableValues(barrier)
                         ? barrier.replaceInput(pushFilters(
-                                predicatePushdown.apply(barrier.input()), ConnectorPushdown::canHaveUnreadableValues))
+                                predicatePushdown.apply(barrier.input()), (scan, _) -> canHaveUnreadableValues(scan)))
                         : node);
     }
 
     public static LogicalNode pushFilters(LogicalNode root) {
-        return pushFilters(root, _ -> true);
+        return pushFilters(root, (_, _) -> true);
     }
 
-    private static LogicalNode pushFilters(LogicalNode node, Predicate<ScanNode> isOffered) {
+    /** @param isOffered takes a scan and one of its conjuncts */
+    private static LogicalNode pushFilters(LogicalNode node, BiPredicate<ScanNode, Expression> isOffered) {
         ThreadControl.yieldIfNeeded();
         if (node instanceof FilterNode(ScanNode scan, List<Expression> conjuncts)) {
-            return isOffered.test(scan) ? pushFilter(scan, conjuncts).orElse(node) : node;
+            List<Expression> offered = conjuncts.stream()
+                    .filter(conjunct -> isOffered.test(scan, conjunct))
+                    .toList();
+            return offered.isEmpty()
+                    ? node
+                    : pushFilter(scan, conjuncts, offered).orElse(node);
         }
-        Predicate<ScanNode> isOfferedBelow =
-                node instanceof BarrierNode ? isOffered.and(scan -> !canHaveUnreadableValues(scan)) : isOffered;
-        return node.rewriteInputs(input -> pushFilters(input, isOfferedBelow));
+        if (node instanceof BarrierNode barrier) {
+            List<ScanNode> revealingScans = barrier.listScansThatRevealRows();
+            return node.rewriteInputs(input -> pushFilters(
+                    input,
+                    isOffered.and((scan, conjunct) -> !canHaveUnreadableValues(scan)
+                            && (!revealingScans.contains(scan) || scan.readsOnlyPathColumns(conjunct)))));
+        }
+        return node.rewriteInputs(input -> pushFilters(input, isOffered));
     }
 
     static boolean canHaveUnreadableValues(LogicalNode node) {
@@ -73,9 +84,10 @@ public final class ConnectorPushdown {
     }
 
     /** The offer does not depend on column IDs or on the scan's other columns, so that equal filters give equal handles. */
-    private static Optional<LogicalNode> pushFilter(ScanNode scan, List<Expression> conjuncts) {
+    private static Optional<LogicalNode> pushFilter(
+            ScanNode scan, List<Expression> conjuncts, List<Expression> candidates) {
         List<Expression> offered =
-                conjuncts.stream().filter(CallProperties::isDeterministic).toList();
+                candidates.stream().filter(CallProperties::isDeterministic).toList();
         List<ColumnReference> references = Columns.retain(scan.outputs(), Columns.getIds(offered));
         Map<Integer, Integer> indexesById = new HashMap<>();
         references.forEach(reference -> indexesById.put(reference.index(), indexesById.size()));

@@ -1,11 +1,17 @@
 package dev.bobbin.spi.scan;
 
+import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.ConstantVector;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import org.jspecify.annotations.Nullable;
 
 /** Batches of rows whose columns are produced on demand, so that filters can spare the work for other columns. */
 public interface ColumnSource extends AutoCloseable {
+    /** @param values has an arbitrary value in each row in which the boolean {@code unreadableFlags} is true */
+    record FlaggedValues(Vector values, Vector unreadableFlags) {}
+
     /** A batch of long values has fewer rows, so that each column stays near this size. */
     int TARGET_COLUMN_BYTES = 2 << 20;
 
@@ -40,6 +46,12 @@ public interface ColumnSource extends AutoCloseable {
      * @param rows {@code count} ascending row numbers, or null for all {@code count} rows of the batch
      */
     Vector readColumn(int column, int @Nullable [] rows, int count);
+
+    /** Like {@link #readColumn}, but a value that the column's type cannot hold is flagged and fails nothing. A column is read in only one of both ways. */
+    default FlaggedValues readFlaggedColumn(int column, int @Nullable [] rows, int count) {
+        return new FlaggedValues(
+                readColumn(column, rows, count), ConstantVector.of(SimpleType.BOOLEAN, Value.of(false), count));
+    }
 
     @Override
     default void close() {}

@@ -36,7 +36,9 @@ public final class FilteringScan implements BatchSource {
     private int unreturnedCount;
 
     public FilteringScan(ColumnSource source, ScanRequest request) {
-        this.source = source;
+        this.source = request.valueColumnsByFlag().isEmpty()
+                ? source
+                : new DeferringSource(source, request.valueColumnsByFlag());
         this.request = request;
         filterColumns = request.filters().stream()
                 .map(filter -> Ints.toArray(filter.columns()))

@@ -1,9 +1,12 @@
 package dev.bobbin.spi.scan;
 
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.BooleanVector;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.core.vector.VectorBuilder;
+import dev.bobbin.spi.ConnectorErrorCode;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -63,6 +66,24 @@ public final class RowObjectSource<R> implements ColumnSource {
             appender.accept(batch.get(rows == null ? i : rows[i]), builder);
         }
         return builder.build();
+    }
+
+    @Override
+    public FlaggedValues readFlaggedColumn(int column, int @Nullable [] rows, int count) {
+        VectorBuilder builder = VectorBuilder.create(columns.get(column).type(), count);
+        boolean[] flags = new boolean[count];
+        for (int i = 0; i < count; i++) {
+            try {
+                appenders.get(column).accept(batch.get(rows == null ? i : rows[i]), builder);
+            } catch (BobbinException e) {
+                if (!e.getFailure().hasCode(ConnectorErrorCode.FILE_CORRUPT)) {
+                    throw e;
+                }
+                builder.appendNull();
+                flags[i] = true;
+            }
+        }
+        return new FlaggedValues(builder.build(), new BooleanVector(count, flags, null));
     }
 
     @Override

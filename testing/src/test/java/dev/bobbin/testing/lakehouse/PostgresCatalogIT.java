@@ -23,7 +23,6 @@ import dev.bobbin.spi.combined.CombinedTable;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.split.SplitListing;
-import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testing.ProcessCluster;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
@@ -781,7 +780,6 @@ class PostgresCatalogIT {
     }
 
     @Test
-    @ExpectedFailure("postgres-error-reveals-hidden-rows")
     void anUnreadableValueOfARowThatAJoinHidesAboveAUnionFailsNoQuery() throws IOException {
         assertThat(probeUnion("(%s) JOIN (SELECT min(name) AS name FROM pg.public.contracts) USING (name)"))
                 .isEqualTo(executeQuery("VALUES DATE '2030-01-01'").toString());

@@ -12,6 +12,7 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.formats.footer.FooterCache;
+import dev.bobbin.formats.parquet.type.ValueConverter;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.ColumnBounds;
@@ -161,6 +162,17 @@ public final class DeltaTable implements TableContents {
         return first.hasExactRowCount() && first.getRowCount() >= limit.rowCount()
                 ? Optional.of(first)
                 : Optional.empty();
+    }
+
+    @Override
+    public boolean canRefuseValues(Column column) {
+        return !isPathColumn(column) && ValueConverter.canRefuseValues(column.type());
+    }
+
+    @Override
+    public boolean isPathColumn(Column column) {
+        return getSchema().partitionColumns().contains(column)
+                || getHiddenColumns().contains(column);
     }
 
     @Override

@@ -71,14 +71,11 @@ public record DeltaParquetFile(DeltaSchema schema, DeltaFile file, ParquetFooter
                 storage,
                 range,
                 request.columns(),
-                group -> new ScanRequest(
+                group -> request.withFilters(
                         request.columns(),
-                        request.outputColumns(),
                         Stream.concat(
                                         Stream.of(DeletionVector.createFilter(deletedPositions, group.firstRow())),
                                         request.filters().stream())
-                                .toList(),
-                        request.pruningPredicate(),
-                        request.progressListener()));
+                                .toList()));
     }
 }

@@ -85,22 +85,7 @@ public record HiveColumnarFile(HiveFile file, ParquetFooter footer) implements C
     }
 
     private static ParquetField enableCoercions(ParquetField field) {
-        return switch (field) {
-            case ParquetField.Primitive leaf ->
-                new ParquetField.Primitive(
-                        leaf.header(), leaf.element(), leaf.leafIndex(), leaf.repetitionLevel(), true);
-            case ParquetField.Struct struct ->
-                new ParquetField.Struct(
-                        struct.header(),
-                        struct.fields().stream()
-                                .map(HiveColumnarFile::enableCoercions)
-                                .toList());
-            case ParquetField.ListField list ->
-                new ParquetField.ListField(list.header(), list.repetition(), enableCoercions(list.element()));
-            case ParquetField.MapField map ->
-                new ParquetField.MapField(
-                        map.header(), map.repetition(), enableCoercions(map.key()), enableCoercions(map.value()));
-            case ParquetField.Ambiguous _ -> field;
-        };
+        return field.mapLeaves(leaf -> new ParquetField.Primitive(
+                leaf.header(), leaf.element(), leaf.leafIndex(), leaf.repetitionLevel(), true));
     }
 }

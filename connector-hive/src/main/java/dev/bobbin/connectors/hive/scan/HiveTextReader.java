@@ -64,12 +64,7 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
         TextFile text = new TextFile(storage, file.entry());
         return new FilteringScan(
                 openRows(text, range, request.columns()),
-                new ScanRequest(
-                        request.columns(),
-                        request.outputColumns(),
-                        request.filters(),
-                        request.pruningPredicate(),
-                        new TextScanProgress(text, range, request.progressListener())));
+                request.withProgressListener(new TextScanProgress(text, range, request.progressListener())));
     }
 
     private ColumnSource openRows(TextFile text, RowRange range, List<Column> columns) {

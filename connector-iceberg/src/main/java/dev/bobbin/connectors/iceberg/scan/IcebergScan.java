@@ -59,10 +59,10 @@ final class IcebergScan implements BatchSource {
         List<Integer> columns = new ArrayList<>();
         for (Types.NestedField field : fields) {
             ColumnBinding binding = binder.apply(field);
-            if (!bindings.contains(binding)) {
+            if (!bindings.contains(binding) || request.isDeferred(bindings.lastIndexOf(binding))) {
                 bindings.add(binding);
             }
-            columns.add(bindings.indexOf(binding));
+            columns.add(bindings.lastIndexOf(binding));
         }
         filters.add(new ScanFilter(
                 columns,
@@ -95,9 +95,7 @@ final class IcebergScan implements BatchSource {
         ParquetFooter.RowGroup rowGroup = rowGroups.next();
         liveRows.seekTo(rowGroup.firstRow());
         List<Column> columns = bindings.stream().map(ColumnBinding::column).toList();
-        ScanRequest extended = new ScanRequest(
-                columns, request.outputColumns(), filters, request.pruningPredicate(), request.progressListener());
-        current = RowGroupSource.openScan(fileOpener, rowGroup, bindings, extended);
+        current = RowGroupSource.openScan(fileOpener, rowGroup, bindings, request.withFilters(columns, filters));
     }
 
     @Override

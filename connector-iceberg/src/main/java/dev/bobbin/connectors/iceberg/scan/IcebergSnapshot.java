@@ -21,6 +21,7 @@ import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.RowGroupSource;
+import dev.bobbin.formats.parquet.type.ValueConverter;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.ColumnBounds;
@@ -250,6 +251,23 @@ public final class IcebergSnapshot implements TableContents {
                         Stream.concat(Stream.of(HiddenColumns.FILE_MODIFIED_TIME), HiddenColumns.ROW_ID.stream()))
                 .filter(column -> IcebergTypes.getField(schema.asStruct(), column) == null)
                 .toList();
+    }
+
+    /** Only an imported file can have another calendar or unit than Iceberg's, and an import gives the table a name mapping. */
+    @Override
+    public boolean canRefuseValues(Column column) {
+        return descriptor.nameMappingJson() != null
+                && !isPathColumn(column)
+                && ValueConverter.canRefuseValues(column.type());
+    }
+
+    @Override
+    public boolean isPathColumn(Column column) {
+        var field = IcebergTypes.getField(schema.asStruct(), column);
+        return field == null
+                ? column.equals(HiddenColumns.PATH) || column.equals(HiddenColumns.FILE_MODIFIED_TIME)
+                : metadata.specs().stream()
+                        .allMatch(spec -> spec.identitySourceIds().contains(field.fieldId()));
     }
 
     @Override

@@ -37,6 +37,15 @@ public final class ParquetErrors {
         }
     }
 
+    /** Throws {@code failure} unless a converter has refused a value with it. */
+    public static void requireValueError(RuntimeException failure) {
+        if (!(failure instanceof TypeMismatchException
+                || failure instanceof UnsupportedFeatureException
+                || failure instanceof ArithmeticException)) {
+            throw failure;
+        }
+    }
+
     public static void checkFormat(boolean condition, String message) {
         if (!condition) {
             throw new FormatException(message);

@@ -1,7 +1,10 @@
 package dev.bobbin.formats.parquet.type;
 
+import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.DecimalType;
+import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.Representation;
+import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimeType;
 import dev.bobbin.core.type.TimestampType;
@@ -27,6 +30,16 @@ public interface ValueConverter {
                 || StoredTypes.canRead(source, target)
                 || (target == SimpleType.BIGINT && (Types.isFloatingPoint(source) || source instanceof TimeType))
                 || (source == SimpleType.DATE && target instanceof TimestampType timestamp && !timestamp.withZone());
+    }
+
+    /** Returns whether a valid file can have a value of {@code type} that is refused although the table has the file's type. */
+    static boolean canRefuseValues(Type type) {
+        return switch (type) {
+            case ArrayType array -> canRefuseValues(array.elementType());
+            case MapType map -> canRefuseValues(map.keyType()) || canRefuseValues(map.valueType());
+            case RowType row -> row.getFieldTypes().stream().anyMatch(ValueConverter::canRefuseValues);
+            default -> Types.isDateTime(type);
+        };
     }
 
     /** The converter throws {@link TypeMismatchException} for a value that {@code target} cannot hold. */
