@@ -58,7 +58,8 @@ public final class FilesConnector implements Connector {
                 config.findValue(SCHEMA_INDEX_LOCATION)
                         .map(CharMatcher.is('/')::trimTrailingFrom)
                         .orElse(null),
-                LargeTableSettings.DEFAULT.maxFooterCount());
+                LargeTableSettings.DEFAULT.maxFooterCount(),
+                LargeTableSettings.DEFAULT.maxSearchedBytes());
         if (!config.getValue(WRITABLE)) {
             return new FilesCatalog(
                     config.name(), storage, root, footers, context.getMountChecks(), isShared, settings);

@@ -79,6 +79,7 @@ final class TableLoader {
     private final String root;
     private final LoadLocks<TablePath> loadLocks = new LoadLocks<>();
     private final boolean isShared;
+    private final long maxSearchedBytes;
     private final ContentHashes hashes;
     private final TableLister lister;
     private final ParquetFormat parquet;
@@ -108,6 +109,7 @@ final class TableLoader {
         this.storage = storage;
         this.root = root;
         this.isShared = isShared;
+        maxSearchedBytes = settings.maxSearchedBytes();
         hashes = new ContentHashes(storage);
         lister = new TableLister(storage, settings.maxFooterCount());
         parquet = new ParquetFormat(storage, hashes, footers, settings);
@@ -270,8 +272,9 @@ final class TableLoader {
     private TableFormat getFormat(FileKind kind) {
         return switch (kind) {
             case PARQUET -> parquet;
-            case CSV -> new TextFormat(storage, hashes, CsvRecords::new);
-            case JSON_LINES -> new TextFormat(storage, hashes, (file, _, range) -> new JsonRecords(file, range));
+            case CSV -> new TextFormat(storage, hashes, maxSearchedBytes, CsvRecords::new);
+            case JSON_LINES ->
+                new TextFormat(storage, hashes, maxSearchedBytes, (file, _, range) -> new JsonRecords(file, range));
         };
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.vector.BatchSource;
@@ -26,6 +27,7 @@ import dev.bobbin.formats.text.TextScanProgress;
 import dev.bobbin.formats.text.TextValues;
 import dev.bobbin.formats.text.TypeInference;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.io.ParallelLoader;
@@ -94,15 +96,19 @@ final class TextFormat implements TableFormat {
 
     private record TableInspection(List<FileHead> heads, Map<String, TypeInference> columns) {}
 
+    private record Search(Map<String, TypeInference> columns, boolean isComplete) {}
+
     interface RecordsOpener {
         TextRecords openRecords(TextFile file, TextOptions options, RowRange range);
     }
 
     private final FileStorage storage;
     private final ContentHashes hashes;
+    private final long maxSearchedBytes;
     private final RecordsOpener opener;
 
-    TextFormat(FileStorage storage, ContentHashes hashes, RecordsOpener opener) {
+    TextFormat(FileStorage storage, ContentHashes hashes, long maxSearchedBytes, RecordsOpener opener) {
+        this.maxSearchedBytes = maxSearchedBytes;
         this.hashes = hashes;
         this.storage = storage;
         this.opener = opener;
@@ -125,11 +131,19 @@ final class TextFormat implements TableFormat {
         TableInspection inspection = inspectFiles(directory, declaration, files, unreadableFiles);
         unreadableFiles.requireReadableFile(files.size());
         List<FileHead> heads = inspection.heads();
-        boolean complete = heads.stream().allMatch(FileHead::complete);
+        boolean isInspectionComplete = heads.stream().allMatch(FileHead::complete);
         Map<String, Type> types = new LinkedHashMap<>();
         Map<String, TextColumn> sampledColumns = new HashMap<>();
         Map<String, Map<List<Integer>, String>> orderErrors = new HashMap<>();
+        Set<String> emptyNames = Set.copyOf(Maps.filterEntries(
+                        inspection.columns(),
+                        column -> declaration.inferColumns()
+                                && !column.getValue().hasValues()
+                                && !declaration.columns().containsKey(column.getKey()))
+                .keySet());
+        boolean isSearchComplete = searchValues(directory, inspection, emptyNames, unreadableFiles);
         inspection.columns().forEach((name, inference) -> {
+            boolean complete = isInspectionComplete || (isSearchComplete && emptyNames.contains(name));
             TextColumn column = inference.toColumn(name, complete);
             Type type = inference.getType(complete);
             types.put(name, type);
@@ -158,7 +172,7 @@ final class TextFormat implements TableFormat {
                     null,
                     new RowRange(0, head.sampleEndOffset()),
                     head.pathColumns(),
-                    Map.of(),
+                    Maps.filterValues(sampledColumns, column -> column.format() != null),
                     false);
             return new TableSampler.Part(
                     head.inspectedRowCount(),
@@ -227,6 +241,7 @@ final class TextFormat implements TableFormat {
                 TextRecord record = records.next();
                 sizeBytes += record.getSizeBytes();
                 record.describeFields(
+                        _ -> true,
                         name -> infersColumns || partition.values().containsKey(name)
                                 ? getInference(seen, name, directory)
                                 : new TypeInference());
@@ -255,6 +270,51 @@ final class TextFormat implements TableFormat {
                     columns.containsKey(CsvRecords.UNNAMED_COLUMN)
                             && !(records instanceof CsvRecords csv && csv.hasRowNumbers()),
                     records instanceof CsvRecords && directory.options().header() == null);
+        }
+    }
+
+    /** Adds the later values of the columns {@code names} to their inferences, and returns whether those are all of them. */
+    private boolean searchValues(
+            TableDirectory directory, TableInspection inspection, Set<String> names, UnreadableFiles unreadableFiles) {
+        List<FileEntry> files = inspection.heads().stream()
+                .filter(head -> !names.isEmpty() && !head.complete())
+                .map(FileHead::entry)
+                .toList();
+        long maxBytes = Math.min(MAX_INSPECTED_BYTES_PER_FILE, maxSearchedBytes / Math.max(1, files.size()));
+        boolean isComplete = true;
+        for (List<FileEntry> group : Lists.partition(files, FILES_PER_INSPECTION)) {
+            for (Search search : unreadableFiles.loadReadable(
+                    group,
+                    ParallelLoader.MAX_CONCURRENT_READS,
+                    entry -> searchFile(directory, entry, names, maxBytes))) {
+                isComplete &= search.isComplete();
+                search.columns()
+                        .forEach((name, column) -> getInference(inspection.columns(), name, directory)
+                                .addAll(column));
+            }
+        }
+        return isComplete;
+    }
+
+    private Search searchFile(TableDirectory directory, FileEntry entry, Set<String> names, long maxBytes) {
+        Map<String, TypeInference> seen = new LinkedHashMap<>();
+        try (LargeRowPermit permit = new LargeRowPermit();
+                TextFile file = new TextFile(storage, entry, permit::acquire)) {
+            file.omitLineNumbers();
+            TextRecords records = openRecords(file, directory.options(), directory.getPartition(entry), RowRange.ALL);
+            for (long sizeBytes = 0; sizeBytes < maxBytes && records.hasNext(); ) {
+                ThreadControl.yieldIfNeeded();
+                TextRecord record = records.next();
+                sizeBytes += Math.max(1, record.getSizeBytes());
+                record.describeFields(names::contains, name -> getInference(seen, name, directory));
+            }
+            return new Search(seen, !records.hasNext());
+        } catch (BobbinException e) {
+            // An invalid row fails only the queries that scan it.
+            if (!e.getFailure().hasCode(ConnectorErrorCode.FILE_CORRUPT)) {
+                throw e;
+            }
+            return new Search(seen, false);
         }
     }
 

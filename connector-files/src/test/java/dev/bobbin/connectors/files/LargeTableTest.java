@@ -547,6 +547,6 @@ class LargeTableTest {
                 new FooterCache(),
                 MountChecks.NONE,
                 true,
-                new LargeTableSettings(root + "/_indexes", 1));
+                new LargeTableSettings(root + "/_indexes", 1, LargeTableSettings.DEFAULT.maxSearchedBytes()));
     }
 }

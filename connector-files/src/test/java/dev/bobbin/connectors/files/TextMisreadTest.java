@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Operators;
+import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
+import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
 import java.io.ByteArrayOutputStream;
@@ -30,6 +34,19 @@ import org.junit.jupiter.params.provider.ValueSource;
  * declaration. In the cases, {@code ~} is a line break, {@code >} a tab and {@code ^} a byte order mark.
  */
 class TextMisreadTest extends TextTableFixture {
+    /** The late values of these tests lie beyond the bytes that inference searches. */
+    @Override
+    Catalog createCatalog() {
+        return new FilesCatalog(
+                "files",
+                new LocalStorage(),
+                root.toString(),
+                new FooterCache(),
+                MountChecks.NONE,
+                true,
+                new LargeTableSettings(null, LargeTableSettings.DEFAULT.maxFooterCount(), 0));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
             a.csv | id,amount,discount~1,900,5~2,1,250, | line 3: the row has 4 cells
@@ -47,6 +64,7 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | depot>city, state~D1>Austin, TX | line 1: the delimiter may be ',' or '\\t'
             a.csv | depot;city, state, zip~D1;Austin, TX, 1 | line 1: the delimiter may be ',' or ';'
             a.csv | tags~~a|b~c|d~e|f | line 3: this row or the one above
+            a.csv | Depots~~Name;City~A;Leeds~B;York | line 3: this row or the one above may be the header; set skipRows
             a.csv | ^a,b~1,2~^a,b~3,4 | line 3: the row starts with a byte order mark
             a.csv | a,b~1,2~A,B | line 3: the header is repeated
             a.csv | name,city~Anna,York~Bob,Leeds~Name,City | line 4: the header is repeated
@@ -89,10 +107,11 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | n~1950~950~1.234 | n double | 1950.0~950.0~1.234
             a.csv | id,20ft~1,12t~2,11t | id bigint, 20ft varchar | 1,12t~2,11t
             a.csv | depot,08:00~A,00:12~B,00:10 | depot varchar, 08:00 varchar | A,00:12~B,00:10
-            a.csv | #code,weight~A,NA~B,3~C,4 | #code varchar, weight varchar | A,NA~B,3~C,4
+            a.csv | #code,weight~A,NA~B,3~C,4 | #code varchar, weight bigint | A,NULL~B,3~C,4
             a.csv | a,b~A,B~B,C | a varchar, b varchar | A,B~B,C
             a.csv | a,b,,~1,x,,~2, | a bigint, b varchar | 1,x~2,NULL
             a.csv | Depots~~name;city~A;Leeds~B;York | name varchar, city varchar | A,Leeds~B,York
+            a.csv | Depots;~;~Name;City~A;Leeds~B;York | name varchar, city varchar | A,Leeds~B,York
             a.csv | c~""~~x | c varchar | ~NULL~x
             a.csv | "a","b"~"x",""~"y","1" | a varchar, b bigint | x,NULL~y,1
             """)

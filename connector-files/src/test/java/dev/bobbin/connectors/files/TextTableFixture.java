@@ -18,6 +18,10 @@ abstract class TextTableFixture {
     @TempDir
     Path root;
 
+    Catalog createCatalog() {
+        return Scans.createFilesCatalog(root);
+    }
+
     Path writeFile(String name, String text) throws IOException {
         Path file = root.resolve("s/t").resolve(name);
         Files.createDirectories(file.getParent());
@@ -41,11 +45,11 @@ abstract class TextTableFixture {
     }
 
     String describeColumns() {
-        return Scans.describeColumns(Scans.getTable(Scans.createFilesCatalog(root), "s", "t"));
+        return Scans.describeColumns(Scans.getTable(createCatalog(), "s", "t"));
     }
 
     List<List<Value>> readRows() {
-        Catalog catalog = Scans.createFilesCatalog(root);
+        Catalog catalog = createCatalog();
         Table table = Scans.getTable(catalog, "s", "t");
         assertThat(table.getSample(table.getColumns()).rowCount()).isPositive();
         return Scans.readRows(catalog, table);

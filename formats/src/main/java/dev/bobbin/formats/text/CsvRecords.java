@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -408,6 +409,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     /** Spreadsheets save with semicolons where {@code 1.234} means 1234. */
     private boolean mayGroupDigits(TextColumn column, int index) {
         return column.inferred()
+                && column.format() == null
                 && Types.isNumeric(column.type())
                 && (column.mayGroupDigits()
                         || (delimiter == ';' && !decimalPointsByIndex.computeIfAbsent(index, this::hasDecimalPoint)));
@@ -433,15 +435,18 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
         }
 
         @Override
-        public void describeFields(Function<String, TypeInference> inferences) {
+        public void describeFields(Predicate<String> includesField, Function<String, TypeInference> inferences) {
             columnIndexes.forEach((name, index) -> {
+                if (!includesField.test(name)) {
+                    return;
+                }
                 String text = cells.getText(index).strip();
                 labeledRowOffset = CsvTotals.hasLabelWord(text) ? cells.offset() : labeledRowOffset;
                 hasDecimalComma = hasDecimalComma || DigitGrouping.mayHaveDecimalComma(text);
                 if (mayBeCode(text)) {
                     inferences.apply(name).addCode();
                 } else if (!text.isEmpty() && !nullValues.contains(text)) {
-                    inferences.apply(name).addCell(text, rowCount == 1);
+                    inferences.apply(name).addCell(text, rowCount == 1, delimiter == ';');
                 }
             });
         }
@@ -508,7 +513,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 return Value.of(text);
             }
             boolean ambiguous = column.inferred() && Types.isNumeric(column.type()) && mayBeCode(text);
-            return column.parseValue(column.type(), text)
+            return column.parseValue(column.type(), text, delimiter == ';')
                     .filter(_ -> !ambiguous)
                     .orElseThrow(() -> createError(column.describeMismatch(column.type(), cell)));
         }

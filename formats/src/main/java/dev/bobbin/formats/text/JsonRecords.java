@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Texts;
@@ -11,6 +12,7 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -247,11 +250,12 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
         }
 
         @Override
-        public void describeFields(Function<String, TypeInference> inferences) {
-            indexes.forEach((name, index) -> readField(index, value -> {
-                describeValue(value, inferences.apply(name));
-                return value;
-            }));
+        public void describeFields(Predicate<String> includesField, Function<String, TypeInference> inferences) {
+            Maps.filterKeys(indexes, includesField::test)
+                    .forEach((name, index) -> readField(index, value -> {
+                        describeValue(value, inferences.apply(name));
+                        return value;
+                    }));
         }
 
         @Override
@@ -300,7 +304,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
                 when token == JsonToken.VALUE_STRING -> inference.addString(text);
                 case JsonValue.Scalar(JsonToken token, String text) -> {
                     if (token != JsonToken.VALUE_NULL) {
-                        inference.addText(text, false);
+                        inference.addLiteral(text);
                     }
                 }
             }
@@ -336,10 +340,11 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             String text = requireWellFormed(column, value.toText());
             boolean isString = value instanceof JsonValue.Scalar scalar && scalar.token() == JsonToken.VALUE_STRING;
             if (type == SimpleType.UNKNOWN) {
-                TypeInference inference = new TypeInference();
-                describeValue(value, inference);
-                if (textColumns.contains(column.name()) || inference.getType(true) instanceof VarcharType) {
-                    if (column.type() == SimpleType.UNKNOWN && isString && !text.isBlank()) {
+                if (textColumns.contains(column.name()) || isLateText(value, isString)) {
+                    if (column.type() == SimpleType.UNKNOWN
+                            && isString
+                            && !text.isBlank()
+                            && !LocalNotations.isNullMarker(text)) {
                         textColumns.add(column.name());
                     }
                     return Value.of(text);
@@ -349,8 +354,17 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             // A string such as "8471.30" among numbers may be a code.
             boolean mayBeCode = column.inferred() && isString && (Types.isNumeric(type) || type == SimpleType.BOOLEAN);
             return column.parseValue(type, text)
-                    .filter(_ -> !mayBeCode)
+                    .filter(parsed -> !mayBeCode || Value.isNull(parsed))
                     .orElseThrow(() -> createError(column.describeMismatch(type, text)));
+        }
+
+        /** Returns whether a part without a sampled value may return {@code value} as text. Timestamps of one offset have the right order. */
+        private static boolean isLateText(JsonValue value, boolean isString) {
+            TypeInference inference = new TypeInference();
+            describeValue(value, inference);
+            Type type = inference.getType(true);
+            return type instanceof VarcharType
+                    || (isString && type instanceof TimestampType timestamp && timestamp.withZone());
         }
 
         /** A JSON escape can spell half of a surrogate pair, which UTF-8 cannot encode. */

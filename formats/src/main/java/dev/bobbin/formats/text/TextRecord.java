@@ -5,11 +5,12 @@ import dev.bobbin.core.vector.Value;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** One row of a CSV or JSON Lines file. */
 public interface TextRecord {
-    /** Adds each field's value to the inference that {@code inferences} returns for its lower-case name. */
-    void describeFields(Function<String, TypeInference> inferences);
+    /** Adds each field's value to the inference that {@code inferences} returns for its lower-case name, if {@code includesField} accepts that. */
+    void describeFields(Predicate<String> includesField, Function<String, TypeInference> inferences);
 
     /** Fails if the record has data in a field that is not among {@code columnNames}, which is the same for all rows of a scan. */
     void requireKnownFields(Set<String> columnNames);

@@ -6,6 +6,7 @@ import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -33,6 +34,7 @@ public final class TypeInference {
         NUMBER,
         DATE,
         TIMESTAMP,
+        INSTANT,
         TEXT,
         ARRAY,
         OBJECT
@@ -51,10 +53,19 @@ public final class TypeInference {
     /** Whether a value is {@code inf} or {@code nan}, which is a number only beside other numbers. */
     private boolean hasNonFiniteWord;
 
+    private boolean hasNanosecondInstant;
+    private boolean hasNullMarker;
+    private boolean hasString;
+    private boolean hasOtherJsonValue;
+
+    /** Null until a value can be in a local notation. */
+    private @Nullable CellFormatInference formats;
+
     private long objectCount;
     private long entryCount;
 
     void addKind(Kind kind) {
+        hasOtherJsonValue = true;
         kinds.add(kind);
     }
 
@@ -72,24 +83,65 @@ public final class TypeInference {
         }
     }
 
+    /** Adds a number or a boolean of a JSON file. */
+    void addLiteral(String text) {
+        hasOtherJsonValue = true;
+        addText(text, false);
+        notations.addValue(text, false);
+    }
+
+    /** Adds a value that was converted from a local notation. */
+    void addCanonicalText(String text) {
+        if (!addInstant(text)) {
+            addText(text, false);
+        }
+    }
+
+    /** Returns false unless {@code text} is a timestamp with an offset. */
+    private boolean addInstant(String text) {
+        if (kinds.contains(Kind.TEXT)
+                || TextValues.parseZonedTimestamp(TextValues.NANOSECOND_INSTANT, text)
+                        .isEmpty()) {
+            return false;
+        }
+        kinds.add(Kind.INSTANT);
+        hasNanosecondInstant = hasNanosecondInstant
+                || TextValues.parseZonedTimestamp(TextValues.MICROSECOND_INSTANT, text)
+                        .isEmpty();
+        return true;
+    }
+
     /** Adds a cell of a CSV file. */
-    void addCell(String text, boolean isInFirstRow) {
+    void addCell(String text, boolean isInFirstRow, boolean hasSemicolons) {
+        notations.addValue(text, isInFirstRow);
+        if (LocalNotations.isNullMarker(text)) {
+            hasNullMarker = true;
+            return;
+        }
+        getFormats().addCell(text, hasSemicolons);
         if (NumberText.isNonFiniteWord(text) && NumberText.parse(text) == null) {
             hasNonFiniteWord = true;
-        } else {
+        } else if (!addInstant(text)) {
             addText(text, true);
         }
-        notations.addValue(text, isInFirstRow);
     }
 
     /** Adds a string of a JSON file, whose syntax says that it is no number. */
     void addString(String text) {
         Kind kind = TextValues.classifyText(text);
-        kinds.add(kind == Kind.DATE || kind == Kind.TIMESTAMP ? kind : Kind.TEXT);
         if (kind == Kind.NUMBER) {
             notations.addOrdinaryText();
         } else {
             notations.addValue(text, false);
+        }
+        if (LocalNotations.isNullMarker(text)) {
+            hasNullMarker = true;
+            return;
+        }
+        hasString = true;
+        getFormats().addCell(text, false);
+        if (!addInstant(text)) {
+            kinds.add(kind == Kind.DATE || kind == Kind.TIMESTAMP ? kind : Kind.TEXT);
         }
     }
 
@@ -97,6 +149,37 @@ public final class TypeInference {
     void addCode() {
         kinds.add(Kind.TEXT);
         notations.addOrdinaryText();
+        getFormats().addOtherValue();
+    }
+
+    private CellFormatInference getFormats() {
+        if (formats == null) {
+            formats = new CellFormatInference();
+        }
+        return formats;
+    }
+
+    /** Returns whether a value other than a marker of NULL was added. */
+    public boolean hasValues() {
+        return !kinds.isEmpty() || hasNonFiniteWord;
+    }
+
+    static boolean acceptsNullMarkers(Type type) {
+        return Types.isNumeric(type) || Types.isDateTime(type);
+    }
+
+    /** Returns the type of the values of {@link #addCanonicalText}. Spreadsheets omit the time of a midnight. */
+    Optional<Type> findCanonicalType() {
+        return kinds.equals(EnumSet.of(Kind.DATE, Kind.TIMESTAMP))
+                ? Optional.of(TextValues.INFERRED_TIMESTAMP)
+                : Optional.of(getType(true)).filter(TypeInference::acceptsNullMarkers);
+    }
+
+    /** Returns the type of a top-level column in a local notation. The strings of a JSON file can only be dates. */
+    private Optional<Type> findLocalType() {
+        return formats == null || !kinds.contains(Kind.TEXT) || hasOtherJsonValue
+                ? Optional.empty()
+                : formats.findType().filter(type -> !hasString || Types.isDateTime(type));
     }
 
     /** Returns why parts of the column are {@code varchar} although their values are numbers or dates, by the indexes of the row fields that lead to them. */
@@ -137,7 +220,7 @@ public final class TypeInference {
 
     /** Registers an object, whose values the caller then adds to {@link #getField}. */
     void addObject(Set<String> keys) {
-        kinds.add(Kind.OBJECT);
+        addKind(Kind.OBJECT);
         objectCount++;
         entryCount += keys.size();
         if (keys.contains("")
@@ -169,6 +252,13 @@ public final class TypeInference {
         numbers.addAll(other.numbers);
         notations.addAll(other.notations);
         hasNonFiniteWord |= other.hasNonFiniteWord;
+        hasNanosecondInstant |= other.hasNanosecondInstant;
+        hasNullMarker |= other.hasNullMarker;
+        hasString |= other.hasString;
+        hasOtherJsonValue |= other.hasOtherJsonValue;
+        if (other.formats != null) {
+            getFormats().addAll(other.formats);
+        }
         objectCount += other.objectCount;
         entryCount += other.entryCount;
         if (other.map) {
@@ -182,13 +272,23 @@ public final class TypeInference {
 
     /** @param complete whether every row of the table was inspected */
     public TextColumn toColumn(String name, boolean complete) {
+        Optional<Type> localType = findLocalType();
+        if (localType.isPresent()) {
+            return new TextColumn(
+                    name,
+                    localType.get(),
+                    true,
+                    TextColumn.ANY_SCALE,
+                    false,
+                    getFormats().getFormat());
+        }
         Type type = getType(complete, complete ? VarcharType.VARCHAR : SimpleType.UNKNOWN);
-        return new TextColumn(name, type, true, numbers.getPaddedScale(complete), numbers.mayGroupDigits());
+        return new TextColumn(name, type, true, numbers.getPaddedScale(complete), numbers.mayGroupDigits(), null);
     }
 
     /** Returns the SQL type, in which a column or field without values is {@code varchar}. */
     public Type getType(boolean complete) {
-        return getType(complete, VarcharType.VARCHAR);
+        return findLocalType().orElseGet(() -> getType(complete, VarcharType.VARCHAR));
     }
 
     /** Returns the type of a column that has exactly the values {@code texts}. */
@@ -208,15 +308,17 @@ public final class TypeInference {
         if (kinds.isEmpty()) {
             return emptyType;
         }
-        return switch (kinds.size() == 1 ? Iterables.getOnlyElement(kinds) : Kind.TEXT) {
+        Type type = switch (kinds.size() == 1 ? Iterables.getOnlyElement(kinds) : Kind.TEXT) {
             case BOOLEAN -> SimpleType.BOOLEAN;
             case NUMBER -> numbers.getType(complete);
             case DATE -> SimpleType.DATE;
             case TIMESTAMP -> TextValues.INFERRED_TIMESTAMP;
+            case INSTANT -> hasNanosecondInstant ? TextValues.NANOSECOND_INSTANT : TextValues.MICROSECOND_INSTANT;
             case TEXT -> VarcharType.VARCHAR;
             case ARRAY -> new ArrayType(getElements().getType(complete, emptyType));
             case OBJECT -> getObjectType(complete, emptyType);
         };
+        return hasNullMarker && !acceptsNullMarkers(type) ? VarcharType.VARCHAR : type;
     }
 
     private Type getObjectType(boolean complete, Type emptyType) {
