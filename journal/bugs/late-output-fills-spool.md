@@ -8,5 +8,5 @@
 - **Failed attempts:** None was run. Releasing one query's output and recomputing it later was rejected, since the simulation requires that only a fault of the spool
   recomputes a saved task.
 - **Cost:** On a nearly full spool, a query whose latest tasks are its largest can wait although it would fit. No projection foresees a few tasks with far more output than
-  all before them. Such queries fail by name, as P5 allows.
+  all before them. Such queries are [preempted](unfinished-objects-fill-spool.md), or fail by name, as P5 allows.
 - **Test:** `SpoolCapacityTest.queriesWhoseLastTasksHaveAllOfTheirOutputFinishInTurn`, with two to five queries whose output is in the last 50% to 7% of their tasks.

@@ -16,14 +16,26 @@
 | Polls while the store is down | A read's first page can wait |
 | When a checkpoint is freed | At a tenth of free space; other consumed stages at a quarter |
 | Emptying a drained cluster | It loses checkpoints |
-| Errors after delivered pages | P5 lists all of them |
-| Idle results at a quota; the client timeout and failovers | P3 has both cases |
+| Errors after delivered pages | P5 lists all of them; see below |
+| Idle results at a quota | [Fixed in the code](requested-result-freed-at-quota.md) |
+| The client timeout and failovers | They add up to a minute; see below |
 | A write commits while no gateway runs | Only a detached one |
 | Retries after exhausted memory; the error of exhausted retries | The changelog and the PostgreSQL page were wrong: the error is `TASK_RETRIES_EXHAUSTED` |
-| Queries that fill the spool | They delay others for 30 s, and then one fails |
+| Queries that fill the spool | [Fixed in the code](unfinished-objects-fill-spool.md) for unfinished output. Otherwise one fails by P5 |
 | Every request is authenticated | Except a segment's; ended credentials have limited rights |
 | Where to change the access rules | On every coordinator, and impersonation rules on every gateway |
 | Every stored version is read | That holds for the listed formats. The origin records and unfinished expiries of 0.3.0 are not among them, and have an upgrade step |
 | What a search covers | The whole SQL once a cluster's report has arrived |
 | A single gateway on Kubernetes refuses connections | The gateway's page now requires two there |
 | `ANALYZE`; writable `files` catalogs; a `FULL JOIN` with a random condition | All exist. The refusal of the last ended in 0.3.0 |
+
+## Two wider sentences that are no weaker promises
+
+**Failovers add up to a minute to the client timeout.** A request that reaches no leader leaves no trace. A client that asks after 4 minutes and 59 s, during an
+election, therefore equals one that has left, and a new leader must either give it time or fail it. P4 forbids the second. The minute is the time that P4 allows for a
+failover. It only keeps an abandoned query longer, and [the earlier code](failover-restarts-client-timeout.md) added 5 minutes for each failover.
+`FailoverTest.clientThatAsksJustWithinItsTimeoutSurvivesFailovers` and `frequentFailoversDoNotRestartTheClientTimeout` test both sides.
+
+**More errors can follow delivered pages.** The promise is that the client gets an error, and never an early end of the rows. That is unchanged, and the list was
+incomplete. No system avoids the added cases. A lost cluster has the only copy of the result, and another run would mix two attempts. A reader whose credentials have
+ended must get no more rows. Whether a page fits depends on the heap of the gateway that the client polls later.

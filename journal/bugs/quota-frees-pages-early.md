@@ -10,6 +10,7 @@
   earlier result, a user could hold a multiple of the quota by polling.
 - **Second fix:** The same marking, but all marked results are freed at the first check at which less than half of the spool is free and
   unreserved, instead of some of them every 15 s below a quarter. They thus take no more space than the default quota allows one user.
+  [New requests protect them](requested-result-freed-at-quota.md) since a third change.
 - **Cost:** One log record. At the default quota of 40%, the spool is soon short, so mainly lower quotas gain.
 - **Test:** `ResultRetentionTest.idleResultKeepsItsPagesAtAQuotaWhileTheSpoolHasRoom` and
   `resultsBeyondTheQuotaLeaveHalfOfTheSpoolAndDelayNoRepair`.

@@ -517,7 +517,7 @@ public final class Query {
     }
 
     /** Returns a number that grows with each planned step and each task's first save, and so only finitely often. */
-    long countProgress() {
+    public long countProgress() {
         return stages.size() + sumTotals(StageTotals::completedTaskCount);
     }
 

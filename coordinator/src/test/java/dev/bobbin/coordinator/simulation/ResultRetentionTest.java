@@ -176,6 +176,28 @@ class ResultRetentionTest {
         }
     }
 
+    /** The small queries are admitted before the large one waits, and finish one after another. */
+    @ParameterizedTest
+    @ValueSource(strings = {"maxSpoolSize", "maxSpoolSizePerUser"})
+    void admittedSmallResultsStayWithinAGroupQuotaWhileALargerOneWaits(String groupProperty) throws IOException {
+        options.workerCount = 30;
+        SimulatedCluster cluster = startWithQuota(groupProperty);
+        createResult(cluster, "user", 40, false);
+        for (int index = 0; index < 40; index++) {
+            cluster.submit(QuerySpec.of(
+                    StageSpec.of(0, 1, List.of(), 20_000 + 1500 * index),
+                    StageSpec.of(1, 1, List.of(0), 10).withOutputBytes(MEGABYTE)));
+        }
+        cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 12, List.of(0), 1000).withOutputBytes(MEGABYTE),
+                StageSpec.of(2, 1, List.of(1), 200_000)));
+
+        cluster.events.runFor(100_000);
+
+        assertThat(cluster.getLeaderStatus().spoolUsedBytes()).isLessThan((60 + 24 + 2) * MEGABYTE);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pagesThatAClientHasReadPastStayWhenSpaceIsShort(boolean quota) throws IOException {
@@ -251,6 +273,121 @@ class ResultRetentionTest {
         SimulatedClient shuffle = runLargeShuffle(cluster, reserving);
 
         assertThat(shuffle.failure).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({", false", ", true", "maxSpoolSizePerUser, false"})
+    void resultBeyondTheQuotaKeepsItsPagesInAShortageUntilItIsIdleAgain(String groupProperty, boolean failover)
+            throws IOException {
+        SimulatedCluster cluster = startWithQuota(groupProperty);
+        SimulatedClient first = createResult(cluster, "user", 50, false);
+        cluster.events.runFor(121_000);
+        createResult(cluster, "user", 50, false);
+        assertThat(findPageErrorName(cluster, first)).isEmpty();
+        if (failover) {
+            cluster.log.getLeader().crash(true);
+        }
+
+        createResult(cluster, "second", 30, true);
+        createResult(cluster, "third", 30, true);
+
+        for (int index = 0; index < 5; index++) {
+            cluster.events.runFor(100_000);
+            assertThat(findPageErrorName(cluster, first)).isEmpty();
+        }
+        cluster.events.runFor(122_000);
+        assertThat(findPageErrorName(cluster, first)).contains("RESULT_EVICTED");
+    }
+
+    /** The default quota is 120 MB of 300. The first result is requested again as soon as it has left the quota. */
+    @Test
+    void requestsDoNotLetAUserHoldOverHalfOfTheSpool() {
+        options.properties.remove("query.max-result-fraction");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient first = createResult(cluster, "user", 112, false);
+        cluster.events.runFor(121_000);
+        assertThat(createResult(cluster, "user", 10, true).failure).isNull();
+        assertThat(findPageErrorName(cluster, first)).isEmpty();
+
+        SimulatedClient third = cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 1, List.of(0), 10).withOutputBytes(45 * MEGABYTE)));
+        for (int index = 0; index < 20; index++) {
+            cluster.events.runFor(10_000);
+            assertThat(findPageErrorName(cluster, first)).isEmpty();
+        }
+
+        assertThat(third.failure).extracting(Failure::name).isEqualTo("EXCEEDED_SPOOL_LIMIT");
+    }
+
+    @Test
+    void idleResultIsFreedBeforeTheNextOneTakesOverHalfOfTheSpoolWithIt() {
+        options.properties.remove("query.max-result-fraction");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient first = createResult(cluster, "user", 110, false);
+        cluster.events.runFor(121_000);
+
+        cluster.runUntilDone(cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 1, List.of(0), 10).withOutputBytes(45 * MEGABYTE))));
+
+        assertThat(findPageErrorName(cluster, first)).contains("RESULT_EVICTED");
+    }
+
+    @Test
+    void failoverDoesNotReturnAnIdleResultToTheQuota() {
+        options.properties.remove("query.max-result-fraction");
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient first = createResult(cluster, "user", 112, true);
+        cluster.events.runFor(301_000);
+        createResult(cluster, "user", 10, true);
+        cluster.log.getLeader().crash(true);
+
+        assertThat(createResult(cluster, "user", 90, true).failure).isNull();
+        assertThat(findPageErrorName(cluster, first)).isEmpty();
+    }
+
+    /** Each small query passes the large one, exceeds the quota and then waits for 150 s, since the first result is never idle. */
+    @Test
+    void laterQueriesDoNotExtendAWaitBehindAnEarlierOne() throws IOException {
+        SimulatedCluster cluster = startWithQuota(null);
+        SimulatedClient first = createResult(cluster, "user", 60, false);
+        QuerySpec small = QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 1, List.of(0), 10).withOutputBytes(MEGABYTE));
+        cluster.submit(small);
+        cluster.events.runFor(5000);
+        SimulatedClient large = cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 1, List.of(0), 10).withOutputBytes(10 * MEGABYTE)));
+
+        for (int index = 0; index < 6; index++) {
+            cluster.events.runFor(60_000);
+            assertThat(findPageErrorName(cluster, first)).isEmpty();
+            cluster.submit(small);
+        }
+
+        assertThat(large.failure).extracting(Failure::name).isEqualTo("EXCEEDED_SPOOL_LIMIT");
+    }
+
+    /** The last task takes longer than a wait may, and another result takes the quota each time that it runs. */
+    @Test
+    void waitForAQuotaDoesNotRestartWithoutProgress() throws IOException {
+        SimulatedCluster cluster = startWithQuota(null);
+        SimulatedClient slow = cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 1, List.of(0), 200_000).withOutputBytes(20 * MEGABYTE)));
+
+        cluster.events.runFor(150_000);
+        for (int index = 0; index < 4 && !slow.isDone(); index++) {
+            assertThat(createResult(cluster, "user", 40, false).failure).isNull();
+            cluster.events.runFor(320_000);
+        }
+
+        assertThat(slow.isDone()).isTrue();
+        assertThat(cluster.startedAttempts)
+                .filteredOn(attempt -> attempt.attemptId().taskId().queryId().equals(slow.queryId))
+                .hasSizeLessThanOrEqualTo(3);
     }
 
     @Test

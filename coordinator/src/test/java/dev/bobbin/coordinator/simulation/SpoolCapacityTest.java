@@ -334,6 +334,34 @@ class SpoolCapacityTest {
         assertThat(firstToWait.failure).isNull();
     }
 
+    /** The simulated nodes do not count unfinished objects, so the test fills them for as long as both queries have one. */
+    @ParameterizedTest
+    @CsvSource({"160, true", "0, false"})
+    void queriesWhoseUnfinishedObjectsFillTheSpoolTogetherFinishInTurn(int secondMegabytes, boolean expectsSuspension) {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        QuerySpec spec = QuerySpec.of(StageSpec.of(0, 1, List.of(), 5000), StageSpec.of(1, 1, List.of(0), 600_000));
+        SimulatedClient first = cluster.submit(spec);
+        SimulatedClient second = cluster.submit(spec);
+        cluster.events.runFor(500);
+        options.refusedWriteBytes.put(first.queryId, 120 * MEGABYTE);
+        options.refusedWriteBytes.put(second.queryId, secondMegabytes * MEGABYTE);
+        cluster.spoolNodes.forEach(node -> node.usedBytes = node.capacityBytes);
+
+        cluster.events.runFor(42_000);
+        cluster.spoolNodes.forEach(node -> node.usedBytes = 0);
+        cluster.events.runFor(300_000);
+
+        if (expectsSuspension) {
+            assertThat(second.status.waitReason())
+                    .isEqualTo("spool space, until queries that filled it at the same time have ended");
+            cluster.clients.forEach(cluster::runUntilDone);
+            assertThat(cluster.clients).extracting(client -> client.failure).containsOnlyNulls();
+            assertThat(second.endMillis - first.endMillis).isGreaterThan(600_000);
+        } else {
+            assertThat(first.failure).extracting(Failure::name).isEqualTo("SPOOL_CAPACITY_EXCEEDED");
+        }
+    }
+
     @Test
     void oneMuchLargerNodeDoesNotMakeAnEmptySpoolCountAsFull() {
         options.spoolNodeCount = 3;

@@ -144,10 +144,13 @@ public final class AdmissionQueue {
                     new SpaceWait(
                             wait.blockingQueries(),
                             nowMillis + Math.max(timeoutMillis, SpoolCapacity.MAX_DELETION_MILLIS)));
-        } else if (!(isQuota
-                        && quotas.mayWaitForResults(
-                                run, deficit.owners(), deficit.missingBytes() - (long) expectedBytes))
-                && nowMillis >= wait.deadlineMillis()) {
+            return;
+        }
+        long missingBytes = deficit.missingBytes() - (long) expectedBytes;
+        boolean awaitsResults = isQuota
+                ? quotas.mayWaitForResults(run, deficit.owners(), missingBytes)
+                : endedQueries.shouldAwaitEvictions(missingBytes, nowMillis - wait.deadlineMillis() + timeoutMillis);
+        if (!awaitsResults && nowMillis >= wait.deadlineMillis()) {
             context.failQuery(
                     run.getId(), deficit.errorCode(), "The spool has no room for the query: " + deficit.description());
         }

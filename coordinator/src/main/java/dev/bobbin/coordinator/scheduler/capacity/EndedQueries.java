@@ -1,5 +1,7 @@
 package dev.bobbin.coordinator.scheduler.capacity;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.spool.SpoolManager;
@@ -18,11 +20,13 @@ import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.QueryId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -49,8 +53,11 @@ public final class EndedQueries {
 
     private final Map<QueryOwner, Long> resultBytesByOwner = new HashMap<>();
 
-    /** The sizes of the results that count against no quota. */
+    /** The sizes of the results that have left their quota. */
     private final Map<QueryId, Long> evictableBytesByQuery = new LinkedHashMap<>();
+
+    /** The evictable results that have had a request since they left their quota. A failover does not count as one. */
+    private final Set<QueryId> requestedEvictableIds = new HashSet<>();
 
     public EndedQueries(LeaderContext context, SpoolManager spool) {
         this.context = context;
@@ -61,18 +68,25 @@ public final class EndedQueries {
     public void onQueryChanged(Query query) {
         retentions.putIfAbsent(query.getId(), startRetention(query, 0));
         if (query.findSuccessorId().isPresent()) {
-            recordRequest(query.getId());
+            restartTimer(query.getId());
         }
         long resultBytes = ClusterState.REPLICA_COUNT * query.sumSavedBytes(StageState::isNeeded);
         setResultBytes(query, query.isResultEvictable() ? 0 : resultBytes);
         if (query.isResultEvictable() && resultBytes > 0) {
             evictableBytesByQuery.put(query.getId(), resultBytes);
         } else {
-            evictableBytesByQuery.remove(query.getId());
+            removeEvictableResult(query.getId());
         }
     }
 
     public void recordRequest(QueryId queryId) {
+        if (evictableBytesByQuery.containsKey(queryId)) {
+            requestedEvictableIds.add(queryId);
+        }
+        restartTimer(queryId);
+    }
+
+    private void restartTimer(QueryId queryId) {
         Retention previous = retentions.get(queryId);
         if (previous != null) {
             retentions.putLast(queryId, startRetention(previous.query(), previous.resultBytes()));
@@ -97,7 +111,7 @@ public final class EndedQueries {
 
     /** Called when clients could not reach this leader until now. */
     public void restartTimers() {
-        List.copyOf(retentions.keySet()).forEach(this::recordRequest);
+        List.copyOf(retentions.keySet()).forEach(this::restartTimer);
     }
 
     public void expireQueries() {
@@ -181,23 +195,62 @@ public final class EndedQueries {
 
     /** Takes idle results of the owners out of their quotas, up to {@code neededBytes}, and returns their size. Their pages stay. */
     long reclaimQuota(Predicate<QueryOwner> owners, long neededBytes) {
-        return logIdleResults(owners, neededBytes, ResultMarkedEvictable::new);
+        return logIdleResults(owners, neededBytes, queryId -> {
+            // A shortage can then free it before its user has a second large result, and requests the first again.
+            evictableBytesByQuery.put(
+                    queryId, requireNonNull(retentions.get(queryId)).resultBytes());
+            requestedEvictableIds.remove(queryId);
+            return new ResultMarkedEvictable(queryId);
+        });
     }
 
-    /** Frees the evictable results, and then idle ones up to {@code neededBytes}. Returns the bytes freed. */
+    /** Frees the idle evictable results, and then other idle ones up to {@code neededBytes}. Returns the bytes freed. */
     long releaseResults(long neededBytes) {
         long freedBytes = releaseEvictableResults();
         return freedBytes + logIdleResults(_ -> true, neededBytes - freedBytes, EndedQueries::createEviction);
     }
 
-    /** Later requests do not protect these results, or their user could evade the quota. Returns the bytes freed. */
+    /**
+     * Frees the evictable results that are idle, and returns their size. One that has had a request again returns to its quota, so that its
+     * owner cannot add further results.
+     */
     long releaseEvictableResults() {
-        long freedBytes = evictableBytesByQuery.values().stream()
-                .mapToLong(Long::longValue)
-                .sum();
-        evictableBytesByQuery.keySet().forEach(queryId -> context.getLog().append(createEviction(queryId)));
-        evictableBytesByQuery.clear();
+        long freedBytes = 0;
+        for (QueryId queryId : List.copyOf(evictableBytesByQuery.keySet())) {
+            Retention retention = requireNonNull(retentions.get(queryId));
+            long resultBytes = requireNonNull(evictableBytesByQuery.get(queryId));
+            if (isResultIdle(retention)) {
+                context.getLog().append(createEviction(queryId));
+                setResultBytes(retention.query(), 0);
+                removeEvictableResult(queryId);
+                freedBytes += resultBytes;
+            } else if (requestedEvictableIds.contains(queryId)) {
+                setResultBytes(retention.query(), resultBytes);
+            }
+        }
         return freedBytes;
+    }
+
+    /** Returns whether a query that has lacked {@code missingBytes} for {@code waitMillis} should wait until evictable results are idle. */
+    boolean shouldAwaitEvictions(long missingBytes, long waitMillis) {
+        return waitMillis < UNREAD_RESULT_IDLE_MILLIS + context.getSettings().spoolSpaceTimeoutMillis()
+                && evictableBytesByQuery.values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum()
+                        >= missingBytes;
+    }
+
+    private void removeEvictableResult(QueryId queryId) {
+        evictableBytesByQuery.remove(queryId);
+        requestedEvictableIds.remove(queryId);
+    }
+
+    /** Returns whether a shortage may free the result. */
+    private boolean isResultIdle(Retention retention) {
+        Query query = retention.query();
+        return query.getDelivery().fullyRead()
+                ? getIdleMillis(retention) >= READ_RESULT_IDLE_MILLIS
+                : getIdleMillis(retention) >= UNREAD_RESULT_IDLE_MILLIS && !query.isDetached();
     }
 
     boolean hasEvictableResults() {
@@ -212,8 +265,7 @@ public final class EndedQueries {
             Query query = retention.query();
             if (totalBytes < neededBytes
                     && retention.resultBytes() > 0
-                    && (query.getDelivery().fullyRead()
-                            || (getIdleMillis(retention) >= UNREAD_RESULT_IDLE_MILLIS && !query.isDetached()))
+                    && isResultIdle(retention)
                     && owners.test(QueryOwner.of(query))) {
                 context.getLog().append(recordFactory.apply(query.getId()));
                 setResultBytes(query, 0);
@@ -270,7 +322,7 @@ public final class EndedQueries {
     private void forgetQuery(Query query) {
         setResultBytes(query, 0);
         retentions.remove(query.getId());
-        evictableBytesByQuery.remove(query.getId());
+        removeEvictableResult(query.getId());
         if (!query.getStages().isEmpty()) {
             spool.endExecution(query.getExecutionId());
         }

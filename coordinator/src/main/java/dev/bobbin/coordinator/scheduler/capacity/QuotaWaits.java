@@ -4,9 +4,11 @@ import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
-import java.util.LinkedHashMap;
-import java.util.List;
+import dev.bobbin.coordinator.state.Query;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -18,12 +20,18 @@ final class QuotaWaits {
     /** A query that holds at most this fraction of the spool passes those that wait. */
     private static final double MAX_PASSING_FRACTION = 0.01;
 
+    /** @param progress the value of {@link Query#countProgress} at {@code startMillis} */
+    private record Timer(long startMillis, long progress) {}
+
     private final LeaderContext context;
     private final SpoolCapacity capacity;
     private final EndedQueries endedQueries;
 
-    /** The start of each query's first wait within the timeout, in that order. */
-    private final Map<QueryRun, Long> startMillisByRun = new LinkedHashMap<>();
+    /** The queries that have waited, in the order of their first wait. A query waits only behind earlier ones, each for one timeout. */
+    private final Set<QueryRun> order = new LinkedHashSet<>();
+
+    /** The timers of the queries that have waited for results, and not only behind other queries. */
+    private final Map<QueryRun, Timer> timers = new HashMap<>();
 
     QuotaWaits(LeaderContext context, EndedQueries endedQueries, SpoolCapacity capacity) {
         this.capacity = capacity;
@@ -49,39 +57,56 @@ final class QuotaWaits {
 
     /** Starts the query's timeout, which ends the wait for a result that keeps getting requests. */
     boolean mayWait(QueryRun run, Predicate<QueryOwner> owners, long missingBytes) {
-        return endedQueries.sumReadResultBytes(owners) >= missingBytes
-                && !hasTimedOut(startMillisByRun.computeIfAbsent(run, _ -> context.getMillis()));
+        if (endedQueries.sumReadResultBytes(owners) < missingBytes) {
+            return false;
+        }
+        order.add(run);
+        timers.putIfAbsent(run, new Timer(context.getMillis(), run.getState().countProgress()));
+        return hasRunningTimer(run);
     }
 
-    /** Returns the running queries of {@code owners} that began to wait before {@code run}. They keep that priority until their timeout. */
-    List<QueryRun> listPredecessors(QueryRun run, Predicate<QueryOwner> owners) {
-        return startMillisByRun.entrySet().stream()
-                .takeWhile(wait -> wait.getKey() != run)
-                .filter(wait -> !hasTimedOut(wait.getValue()))
-                .map(Map.Entry::getKey)
-                .filter(other -> other.isAdmitted() && owners.test(QueryOwner.of(other.getState())))
-                .toList();
+    /** Returns whether the query has its own timeout, or waits behind one. Its size then must not exempt smaller queries from a quota. */
+    boolean isQueued(QueryRun run, Predicate<QueryOwner> owners) {
+        return hasRunningTimer(run) || (order.contains(run) && hasPredecessor(run, owners));
+    }
+
+    /** Returns whether a running query of {@code owners} began to wait before {@code run}. It keeps that priority until its timeout. */
+    private boolean hasPredecessor(QueryRun run, Predicate<QueryOwner> owners) {
+        return order.stream()
+                .takeWhile(other -> other != run)
+                .anyMatch(other ->
+                        hasRunningTimer(other) && other.isAdmitted() && owners.test(QueryOwner.of(other.getState())));
     }
 
     /** Suspends the query if it has a predecessor, whose space its {@code ownBytes} would take, and returns whether it did. */
     boolean waitBehindPredecessors(QueryRun run, Predicate<QueryOwner> owners, long ownBytes) {
-        boolean mustWait = ownBytes > MAX_PASSING_FRACTION * capacity.getCapacityBytes()
-                && !listPredecessors(run, owners).isEmpty();
+        boolean mustWait = ownBytes > MAX_PASSING_FRACTION * capacity.getCapacityBytes() && hasPredecessor(run, owners);
         if (mustWait) {
+            order.add(run);
             run.startWaiting(QueryRun.WaitCause.SPOOL_QUOTA, "the spool quota, behind an earlier query");
         }
         return mustWait;
     }
 
     void removeEndedWaits() {
-        startMillisByRun
-                .entrySet()
-                .removeIf(wait -> wait.getKey().hasEnded()
-                        || (hasTimedOut(wait.getValue()) && !wait.getKey().isWaiting()));
+        order.removeIf(run -> run.hasEnded() || mayRestartTimer(run));
+        timers.keySet().retainAll(order);
     }
 
-    private boolean hasTimedOut(long startMillis) {
-        return context.getMillis() - startMillis
-                >= EndedQueries.READ_RESULT_IDLE_MILLIS + context.getSettings().spoolSpaceTimeoutMillis();
+    /** Without progress, a query whose last output is dropped at each wait could compute it forever. */
+    private boolean mayRestartTimer(QueryRun run) {
+        Timer timer = timers.get(run);
+        return timer != null
+                && !hasRunningTimer(run)
+                && !run.isWaiting()
+                && run.getState().countProgress() > timer.progress();
+    }
+
+    private boolean hasRunningTimer(QueryRun run) {
+        Timer timer = timers.get(run);
+        return timer != null
+                && context.getMillis() - timer.startMillis()
+                        < EndedQueries.READ_RESULT_IDLE_MILLIS
+                                + context.getSettings().spoolSpaceTimeoutMillis();
     }
 }

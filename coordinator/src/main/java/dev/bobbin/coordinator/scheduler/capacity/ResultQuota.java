@@ -9,7 +9,6 @@ import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.Query;
-import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.Predicate;
 
@@ -40,10 +39,9 @@ record ResultQuota(
             return;
         }
         // A small result passes the waiting ones, but must fit the limit without them.
-        List<QueryRun> predecessors = waits.listPredecessors(run, isUser);
         LongSummaryStatistics otherBytes = queries.getRunning().stream()
-                .filter(other -> !predecessors.contains(other))
                 .filter(other -> other != run && isUser.test(QueryOwner.of(other.getState())) && writesResult(other))
+                .filter(other -> !waits.isQueued(other, isUser))
                 .mapToLong(ResultQuota::getResultBytes)
                 .summaryStatistics();
         // The results of others may lower the limit below what the user holds, which must not fail the user's small

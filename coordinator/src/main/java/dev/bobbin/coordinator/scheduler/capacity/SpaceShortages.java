@@ -15,9 +15,12 @@ import dev.bobbin.coordinator.state.StageState;
 import dev.bobbin.spool.SpaceLimits;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/** Suspends the queries whose writes find the spool full, frees space for them, and fails one if that is not enough. */
+/** Suspends the queries whose writes find the spool full, frees space for them, and preempts or fails one if that is not enough. */
 public final class SpaceShortages {
     /** Freeing less than this fraction of the spool's capacity is not expected to end a shortage. */
     private static final double MIN_USEFUL_FRACTION = 0.01;
@@ -27,11 +30,14 @@ public final class SpaceShortages {
     /** A checkpoint is worth more than a consumed stage, so it stays until less than this fraction is free. */
     private static final double MIN_FREE_FRACTION_WITH_CHECKPOINTS = 0.1;
 
+    private static final long PREEMPTION_CHECK_MILLIS = 1000;
+
     private final LeaderContext context;
     private final LiveQueries queries;
     private final SpoolCapacity capacity;
     private final EndedQueries endedQueries;
     private final Checkpoints checkpoints;
+    private final Set<QueryRun> preemptedRuns = new HashSet<>();
 
     /** No query fails before this time, because space that was freed may not be reported yet. */
     private long nextFailureMillis = Long.MIN_VALUE;
@@ -130,7 +136,7 @@ public final class SpaceShortages {
         });
     }
 
-    /** After the timeout, fails the query that is furthest over its reservation, or else the one that waits. */
+    /** After the timeout, preempts or fails the query that is furthest over its reservation, or else the one that waits. */
     private void resolveShortage(QueryRun waiting, long startMillis, long neededBytes) {
         if (fillsSpoolAlone(waiting, neededBytes)) {
             failQuery(waiting);
@@ -143,8 +149,10 @@ public final class SpaceShortages {
         }
         recordFreedSpace(endedQueries.releaseResults(remainingBytes));
         if (context.getMillis()
-                < Math.max(
-                        nextFailureMillis, startMillis + context.getSettings().spoolSpaceTimeoutMillis())) {
+                        < Math.max(
+                                nextFailureMillis,
+                                startMillis + context.getSettings().spoolSpaceTimeoutMillis())
+                || endedQueries.shouldAwaitEvictions(getMinUsefulBytes(), context.getMillis() - startMillis)) {
             return;
         }
         queries.getRunning().stream()
@@ -152,7 +160,48 @@ public final class SpaceShortages {
                         capacity.getOverrunBytes(run) > 0 && SpoolCapacity.getHeldBytes(run) >= getMinUsefulBytes())
                 .max(Comparator.comparingLong(capacity::getOverrunBytes))
                 .or(() -> shouldWaitForResults(waiting, startMillis) ? Optional.empty() : Optional.of(waiting))
-                .ifPresent(this::failQuery);
+                .ifPresent(this::preemptOrFail);
+    }
+
+    /**
+     * A query that holds mostly unfinished objects gives those up, and waits for the other large queries. That loses no saved work. It
+     * happens once, so that a query with endless output does not fill the spool again and again.
+     */
+    private void preemptOrFail(QueryRun victim) {
+        long heldBytes = SpoolCapacity.getHeldBytes(victim);
+        long unsavedBytes = heldBytes - SpoolCapacity.getNeededBytes(victim);
+        List<QueryRun> competitors = queries.getRunning().stream()
+                .filter(run -> run != victim
+                        && !context.isFailing(run.getId())
+                        && !run.isWaitingFor(QueryRun.WaitCause.SPOOL_PREEMPTION)
+                        && SpoolCapacity.getHeldBytes(run) >= getMinUsefulBytes())
+                .toList();
+        preemptedRuns.removeIf(QueryRun::hasEnded);
+        if (competitors.isEmpty()
+                || unsavedBytes < Math.max(getMinUsefulBytes(), heldBytes / 2)
+                || !preemptedRuns.add(victim)) {
+            failQuery(victim);
+            return;
+        }
+        victim.startWaiting(
+                QueryRun.WaitCause.SPOOL_PREEMPTION,
+                "spool space, until queries that filled it at the same time have ended");
+        recordFreedSpace(unsavedBytes);
+        resumeAfter(
+                victim, competitors, context.getMillis() + context.getSettings().maxQueuedMillis());
+    }
+
+    private void resumeAfter(QueryRun run, List<QueryRun> competitors, long deadlineMillis) {
+        context.schedule(run.getId(), PREEMPTION_CHECK_MILLIS, () -> {
+            if (run.hasEnded()
+                    || competitors.stream().allMatch(QueryRun::hasEnded)
+                    || context.getMillis() >= deadlineMillis) {
+                run.stopWaiting(QueryRun.WaitCause.SPOOL_PREEMPTION);
+                context.requestPass();
+            } else {
+                resumeAfter(run, competitors, deadlineMillis);
+            }
+        });
     }
 
     /** Returns whether the query holds nearly all space for task output and needs more than that, so that no wait can help it. */

@@ -53,6 +53,7 @@ public final class SpoolQuotas {
 
     /** Suspends or fails the largest running query of each quota that is exceeded even without its idle results. */
     public void enforceQuotas() {
+        limitEvictableResults(0);
         for (QueryRun run : List.copyOf(queries.getRunning())) {
             if (run.isWaitingFor(QueryRun.WaitCause.SPOOL_QUOTA)) {
                 run.stopWaiting(QueryRun.WaitCause.SPOOL_QUOTA);
@@ -72,13 +73,22 @@ public final class SpoolQuotas {
             streamRuns(quota)
                     .filter(run -> !waits.waitBehindPredecessors(run, quota::covers, SpoolCapacity.getNeededBytes(run)))
                     .max(Comparator.comparingLong(SpoolCapacity::getNeededBytes))
-                    .ifPresent(largest -> enforceQuota(quota, largest, 0));
+                    .ifPresent(largest -> enforceQuota(quota, largest, 0, 0));
         }
         droppedBytesByRun.keySet().removeIf(run -> run.hasEnded() || !run.isWaitingFor(QueryRun.WaitCause.SPOOL_QUOTA));
         waits.removeEndedWaits();
+    }
+
+    /**
+     * While space is short, frees the idle results beyond a quota, and makes those with new requests count again.
+     *
+     * @param unreportedBytes output that the spool nodes may not have reported yet
+     */
+    private void limitEvictableResults(long unreportedBytes) {
         // Half of the spool admits any query, and suffices to repair the loss of one of three nodes.
         if (endedQueries.hasEvictableResults()
-                && capacity.isFull(capacity.getCapacityBytes() / 2 + capacity.getOutstandingBytes())) {
+                && capacity.isFull(
+                        capacity.getCapacityBytes() / 2 + Math.max(capacity.getOutstandingBytes(), unreportedBytes))) {
             var _ = endedQueries.releaseEvictableResults();
         }
     }
@@ -92,7 +102,10 @@ public final class SpoolQuotas {
      */
     public boolean checkStageEnd(QueryRun run, StageState stage, long proposedBytes, long lastBytes) {
         run.stopWaiting(QueryRun.WaitCause.SPOOL_QUOTA);
-        checkQuery(run, ClusterState.REPLICA_COUNT * (proposedBytes + lastBytes));
+        long unloggedBytes = ClusterState.REPLICA_COUNT * (proposedBytes + lastBytes);
+        limitEvictableResults(unloggedBytes);
+        checkQuery(run, unloggedBytes);
+        limitEvictableResults(unloggedBytes);
         if (!run.isWaitingFor(QueryRun.WaitCause.SPOOL_QUOTA) || !run.getState().isResultStage(stage)) {
             return true;
         }
@@ -109,9 +122,20 @@ public final class SpoolQuotas {
         resultQuota.checkResult(run, unloggedBytes);
         long ownBytes = SpoolCapacity.getNeededBytes(run) + unloggedBytes;
         for (Quota quota : listQuotas(run)) {
+            // A small query passes the waiting ones, but must fit the quota without them.
+            Predicate<QueryRun> isPassed = other -> other != run && waits.isQueued(other, quota::covers);
             if (!waits.waitBehindPredecessors(run, quota::covers, ownBytes)
-                    && streamRuns(quota).allMatch(other -> SpoolCapacity.getNeededBytes(other) <= ownBytes)) {
-                enforceQuota(quota, run, unloggedBytes);
+                    && streamRuns(quota)
+                            .allMatch(
+                                    other -> SpoolCapacity.getNeededBytes(other) <= ownBytes || isPassed.test(other))) {
+                enforceQuota(
+                        quota,
+                        run,
+                        unloggedBytes,
+                        streamRuns(quota)
+                                .filter(isPassed)
+                                .mapToLong(SpoolCapacity::getNeededBytes)
+                                .sum());
             }
         }
     }
@@ -132,8 +156,8 @@ public final class SpoolQuotas {
         return Optional.empty();
     }
 
-    private void enforceQuota(Quota quota, QueryRun victim, long unloggedBytes) {
-        long excessBytes = getUsedBytes(quota) + unloggedBytes - quota.limitBytes();
+    private void enforceQuota(Quota quota, QueryRun victim, long unloggedBytes, long exemptBytes) {
+        long excessBytes = getUsedBytes(quota) + unloggedBytes - exemptBytes - quota.limitBytes();
         waits.resolveExcess(
                 victim,
                 quota::covers,

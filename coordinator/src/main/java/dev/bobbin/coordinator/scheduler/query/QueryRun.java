@@ -73,6 +73,8 @@ public final class QueryRun {
         SPOOL_SPACE,
         SPOOL_QUOTA,
         PROJECTED_SPOOL_SPACE,
+        /** The query also gives up the attempts whose writes were refused. */
+        SPOOL_PREEMPTION,
         INPUT_REPLICA
     }
 

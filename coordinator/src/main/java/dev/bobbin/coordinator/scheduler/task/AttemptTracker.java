@@ -101,7 +101,9 @@ final class AttemptTracker {
     void onWriteRefused(AttemptRun attempt, long writtenBytes) {
         boolean hasWrittenMore = writtenBytes > attempt.getWrittenBytes();
         attempt.setWrittenBytes(writtenBytes);
-        if (!attempt.isAwaitingSpace()) {
+        if (attempt.getStage().getQuery().isWaitingFor(QueryRun.WaitCause.SPOOL_PREEMPTION)) {
+            cancelAttempt(attempt);
+        } else if (!attempt.isAwaitingSpace()) {
             attempt.awaitSpace();
             waitForSpace(attempt, hasWrittenMore);
         } else if (!attempt.getStage().getQuery().isWaitingFor(QueryRun.WaitCause.SPOOL_SPACE)

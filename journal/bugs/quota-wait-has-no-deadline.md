@@ -1,0 +1,14 @@
+# A wait for a spool quota had no deadline, and lifted a group's quota
+
+- **Found by:** An independent tester's reading of `QuotaWaits`; shown in the simulation.
+- **Symptom:** A query that waited behind another was still waiting after 6 minutes, while later small queries arrived. A query whose last task took
+  200 s computed it again and again. With `maxSpoolSize` or `maxSpoolSizePerUser` of 60 MB, 40 small queries that were already admitted took the spool
+  to 144 MB while a larger one waited.
+- **Cause:** A query that only waited behind others had no position in the order, so each later wait preceded it. A timeout that had passed while the
+  dropped last task ran again started anew. The group's check acted only on its largest query, which was the suspended one.
+- **Fix:** Every waiting query has a position, so finitely many precede it, each for one timeout. A timeout restarts only after the query has saved a
+  task. Both kinds of quota leave out the waiting queries when they check another.
+- **Failed attempts:** None. Starting the timeout with the wait behind others was rejected: it would be nearly over when the query's turn comes.
+- **Cost:** A query that exceeds the quota again without having saved a task fails by name, instead of waiting a second time.
+- **Test:** `ResultRetentionTest.laterQueriesDoNotExtendAWaitBehindAnEarlierOne`, `waitForAQuotaDoesNotRestartWithoutProgress` and
+  `admittedSmallResultsStayWithinAGroupQuotaWhileALargerOneWaits`.
