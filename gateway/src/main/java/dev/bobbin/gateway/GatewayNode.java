@@ -114,7 +114,7 @@ public final class GatewayNode implements AutoCloseable {
         LateCancellations lateCancellations = new LateCancellations(configuration, database, clusters);
         components.register(lateCancellations::close);
         PendingRequestSender pendingRequests =
-                new PendingRequestSender(database, settings, clusters, mover, lateCancellations);
+                new PendingRequestSender(configuration, database, settings, clusters, mover, lateCancellations);
         components.register(pendingRequests::close);
         CancellationSender cancellations = new CancellationSender(
                 configuration, settings, queue, pendingRequests, lateCancellations, mover, reads);

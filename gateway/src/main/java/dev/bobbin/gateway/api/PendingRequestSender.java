@@ -5,12 +5,16 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.id.QueryId;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.routing.SettingsLoader;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.LocalStateFile;
+import dev.bobbin.gateway.store.LocalStateSaver;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.transfer.ReadMover;
 import dev.bobbin.gateway.util.Deadline;
@@ -35,7 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delivers the cancels, kills and heartbeats that reached no leader, for as long as it takes and after their clients have gone. The gateways
- * share them through the store, in the background, so that they outlast a gateway and no client waits for the store.
+ * share them through the store, in the background, so that they outlast a gateway and no client waits for the store. Each
+ * also has a local copy of the cancels and kills.
  */
 public final class PendingRequestSender implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PendingRequestSender.class);
@@ -62,6 +67,7 @@ public final class PendingRequestSender implements AutoCloseable {
     private volatile boolean triedStore;
     private final PeriodicTask storeTask;
     private final PeriodicTask deliveryTask;
+    private final LocalStateSaver<PendingCancellations> localCopy;
     private final SetMultimap<QueryId, PendingRequest> undelivered =
             Multimaps.synchronizedSetMultimap(HashMultimap.create());
     private final Set<PendingRequest> inFlight = ConcurrentHashMap.newKeySet();
@@ -78,6 +84,7 @@ public final class PendingRequestSender implements AutoCloseable {
             .asMap());
 
     public PendingRequestSender(
+            Configuration configuration,
             Database database,
             SettingsLoader settings,
             ClusterRegistry clusters,
@@ -88,6 +95,12 @@ public final class PendingRequestSender implements AutoCloseable {
         this.clusters = clusters;
         this.mover = mover;
         this.lateCancellations = lateCancellations;
+        LocalStateFile<PendingCancellations> file = new LocalStateFile<>(
+                configuration.get(NodeConfig.DATA_DIRECTORY).resolve(PendingCancellations.FILE_NAME),
+                PendingCancellations.class);
+        file.readValue()
+                .ifPresent(saved -> saved.requests().forEach(request -> undelivered.put(request.queryId(), request)));
+        localCopy = new LocalStateSaver<>("save-pending-cancellations", file, this::listCancellations);
         storeTask = new PeriodicTask("store-pending-requests", INTERVAL, () -> {
                     try {
                         synchronizeStore();
@@ -97,6 +110,12 @@ public final class PendingRequestSender implements AutoCloseable {
                 })
                 .start();
         deliveryTask = new PeriodicTask("deliver-pending-requests", INTERVAL, this::deliverAll).start();
+    }
+
+    private PendingCancellations listCancellations() {
+        return new PendingCancellations(Stream.of(undelivered.values().toArray(new PendingRequest[0]))
+                .filter(request -> !request.isHeartbeat())
+                .collect(Collectors.toSet()));
     }
 
     /** Returns false if there are too many requests, and {@code cluster} does not list the query as live. */
@@ -253,6 +272,7 @@ public final class PendingRequestSender implements AutoCloseable {
     @Override
     public void close() {
         deliveryTask.stop();
+        localCopy.close();
         storeTask.close();
         try {
             if (!undelivered.isEmpty()) {

@@ -448,6 +448,7 @@ public final class StatementProxy {
         return queue.poll(
                 queue.getAuthorizedQuery(call.getQueryId(), getSlug(call), principal),
                 authenticator.createReceipt(call, principal.user()),
+                call.getLongQueryParameter(QueuedQuery.ISSUE_TIME_PARAMETER, System.currentTimeMillis()),
                 MAX_POLL_WAIT);
     }
 
@@ -576,7 +577,11 @@ public final class StatementProxy {
                 Comparators.max(settings.getAge(), queue.getStoreOutageDuration()),
                 GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
                 QueryQueue.STORE_OUTAGE_REASON,
-                getBaseUri(call) + getPathAndQuery(call));
+                getBaseUri(call)
+                        + call.findQueryParameter(QueuedQuery.ISSUE_TIME_PARAMETER)
+                                .map(Longs::tryParse)
+                                .map(millis -> call.getPath() + QueuedQuery.formatQueryString(millis))
+                                .orElseGet(() -> getPathAndQuery(call)));
     }
 
     /** @param state {@code RUNNING} only if the start is logged, since the client of a detached query may then leave */

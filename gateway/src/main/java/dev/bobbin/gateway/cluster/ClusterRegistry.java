@@ -63,9 +63,24 @@ public final class ClusterRegistry implements AutoCloseable {
      * counts only without its recent jumps ahead, and up to the latest time that a cluster has reported.
      */
     public long getExpiryEpochMillis(Duration retention) {
-        long listedEpochMillis =
-                getAll().stream().mapToLong(Cluster::getListedEpochMillis).max().orElse(0);
-        return Math.min(clock.getEpochMillis(), listedEpochMillis) - retention.toMillis();
+        return Math.min(clock.getEpochMillis(), getListedEpochMillis()) - retention.toMillis();
+    }
+
+    /** Returns the present time for {@link #hasElapsed}, which is not too early if only this gateway's clock is behind. */
+    public long getLatestEpochMillis() {
+        return Math.max(System.currentTimeMillis(), getListedEpochMillis());
+    }
+
+    /** Like {@link #getExpiryEpochMillis}, but this gateway's clock decides alone until a cluster has reported its time. */
+    public boolean hasElapsed(long startEpochMillis, Duration duration) {
+        return startEpochMillis
+                < (getListedEpochMillis() == 0
+                        ? clock.getEpochMillis() - duration.toMillis()
+                        : getExpiryEpochMillis(duration));
+    }
+
+    private long getListedEpochMillis() {
+        return getAll().stream().mapToLong(Cluster::getListedEpochMillis).max().orElse(0);
     }
 
     /** Records that the definitions are those of a read of the store that began {@code age} ago. */

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Stopwatch;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
@@ -15,6 +16,7 @@ import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.error.GatewayErrorCode;
+import dev.bobbin.gateway.queue.DeferredFailures.DeferredFailure;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
 import dev.bobbin.gateway.routing.Dispatcher;
@@ -22,6 +24,8 @@ import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.routing.StatementRoute;
 import dev.bobbin.gateway.security.Principal;
 import dev.bobbin.gateway.store.CorruptRecordException;
+import dev.bobbin.gateway.store.LocalStateFile;
+import dev.bobbin.gateway.store.LocalStateSaver;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.gateway.util.PeriodicTask;
@@ -68,8 +72,6 @@ public final class QueryQueue implements AutoCloseable {
 
     private record Entry(QueuedQueryHandle query, CountDownLatch resolved, AtomicReference<String> waitReason) {}
 
-    private record DeferredFailure(QueryId queryId, Failure failure, boolean fromSubmitter) {}
-
     private final QueueStore store;
     private final Dispatcher dispatcher;
     private final ClusterRegistry clusters;
@@ -88,6 +90,7 @@ public final class QueryQueue implements AutoCloseable {
             Caffeine.newBuilder().expireAfterAccess(CLEANUP_INTERVAL).build();
     private final QueueRefresher refresher = new QueueRefresher(this::refreshEntries);
 
+    private final LocalStateSaver<DeferredFailures> localCopy;
     private final PeriodicTask dispatchTask;
     private volatile Deadline entriesExpiry = Deadline.after(OwnerLookup.CLUSTER_MEMORY_DURATION);
     private Deadline nextCleanup = Deadline.after(CLEANUP_INTERVAL);
@@ -113,6 +116,12 @@ public final class QueryQueue implements AutoCloseable {
         timeout = configuration.get(GatewayConfig.QUEUE_TIMEOUT);
         maxBytes = configuration.get(GatewayConfig.QUEUE_MAX_SIZE);
         failoverTimeout = configuration.get(GatewayConfig.FAILOVER_TIMEOUT);
+        LocalStateFile<DeferredFailures> file = new LocalStateFile<>(
+                configuration.get(NodeConfig.DATA_DIRECTORY).resolve(DeferredFailures.FILE_NAME),
+                DeferredFailures.class);
+        file.readValue().map(DeferredFailures::failuresByKey).ifPresent(deferredFailures::putAll);
+        localCopy = new LocalStateSaver<>(
+                "save-deferred-failures", file, () -> new DeferredFailures(Map.copyOf(deferredFailures)));
         dispatchTask = new PeriodicTask("dispatch-queue", DISPATCH_INTERVAL, this::runDispatchPass).start();
     }
 
@@ -134,7 +143,8 @@ public final class QueryQueue implements AutoCloseable {
         LOG.info("Query {} of user {} waits: {}", query.queryId(), query.getUser(), waitReason);
         trackQuery(query).waitReason().set(waitReason);
         dispatchTask.trigger();
-        return query.createWaitResponse(waitReason).continueAt(query.getPollUri(receipt));
+        return query.createWaitResponse(waitReason)
+                .continueAt(query.getPollUri(receipt, clusters.getLatestEpochMillis()));
     }
 
     /** Reads the queries that other gateways have queued or dispatched before {@code arrivalNanoTime}, unless the store fails. */
@@ -252,16 +262,32 @@ public final class QueryQueue implements AutoCloseable {
         return store.findOutcome(queryId);
     }
 
-    /** Returns the response to the submitter's poll: the query's outcome as soon as it has one, or else a wait reply after {@code maxWait}. */
-    public HttpReply poll(QueuedQueryHandle query, String receipt, Duration maxWait) throws InterruptedException {
-        ownerLookup.recordPoll(query);
+    /**
+     * Returns the response to the submitter's poll: the query's outcome as soon as it has one, or else a wait reply after {@code maxWait}.
+     *
+     * @param issuedEpochMillis when the poll's URL was sent to the client. A client may have run the statement since an old one, in a cluster
+     *     that has forgotten it. An outage of the store repeats a URL for up to {@code failoverTimeout}.
+     */
+    public HttpReply poll(QueuedQueryHandle query, String receipt, long issuedEpochMillis, Duration maxWait)
+            throws InterruptedException {
+        boolean hasOldUrl =
+                clusters.hasElapsed(issuedEpochMillis, OwnerLookup.CLUSTER_MEMORY_DURATION.plus(failoverTimeout));
+        if (!hasOldUrl) {
+            ownerLookup.recordPoll(query);
+        }
         Optional<QueueOutcome> outcome = awaitOutcome(query, maxWait);
         if (outcome.isPresent()) {
-            return outcome.get().toReply();
+            return hasOldUrl && outcome.get().mayHaveRun() != null
+                    ? createFailureReply(
+                            query, QueueOutcome.createUnknownOutcome(StandardErrorCode.ABANDONED_QUERY.name()))
+                    : outcome.get().toReply();
         }
         Duration outage = getStoreOutageDuration();
         if (outage.compareTo(failoverTimeout) <= 0) {
-            return createWaitResponse(query).continueAt(query.getPollUri(receipt));
+            return createWaitResponse(query)
+                    .continueAt(query.getPollUri(
+                            receipt,
+                            hasOldUrl && mayBeRestored(query) ? issuedEpochMillis : clusters.getLatestEpochMillis()));
         }
         Failure failure = Failure.of(
                 GatewayErrorCode.GATEWAY_STORE_UNAVAILABLE,
@@ -633,5 +659,6 @@ public final class QueryQueue implements AutoCloseable {
     @Override
     public void close() {
         dispatchTask.close();
+        localCopy.close();
     }
 }

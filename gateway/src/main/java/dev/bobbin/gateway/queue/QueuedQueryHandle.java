@@ -46,8 +46,9 @@ public record QueuedQueryHandle(
     }
 
     /** Returns the URL that the client that submitted the query polls. */
-    String getPollUri(String receipt) {
-        return baseUri + StatementResponse.STATEMENT_PATH + "/queued/" + queryId + "/" + slug + receipt;
+    String getPollUri(String receipt, long issuedEpochMillis) {
+        return baseUri + StatementResponse.STATEMENT_PATH + "/queued/" + queryId + "/" + slug + receipt
+                + QueuedQuery.formatQueryString(issuedEpochMillis);
     }
 
     StatementResponse createWaitResponse(String waitReason) {

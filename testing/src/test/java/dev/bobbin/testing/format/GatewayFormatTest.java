@@ -2,8 +2,10 @@ package dev.bobbin.testing.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.gateway.api.PendingCancellations;
 import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.history.QueryReport;
+import dev.bobbin.gateway.queue.DeferredFailures;
 import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.queue.QueuedQuery;
 import dev.bobbin.gateway.routing.RoutingRules;
@@ -49,10 +51,17 @@ class GatewayFormatTest {
     }
 
     @Test
+    void theCopiesOfTheCancellationsMatchTheirVersion() throws IOException {
+        assertDescribedBy("gateway-cancellations-v1.txt", PendingCancellations.class, DeferredFailures.class);
+    }
+
+    @Test
     void theManualStatesTheVersions() throws IOException {
         assertThat(Files.readString(Path.of("../docs/operations.md")))
                 .contains(
                         "| Gateway store | %d |".formatted(Database.SCHEMA_VERSION),
-                        "settings-v%d.json".formatted(Settings.FILE_VERSION));
+                        "settings-v%d.json".formatted(Settings.FILE_VERSION),
+                        PendingCancellations.FILE_NAME,
+                        DeferredFailures.FILE_NAME);
     }
 }

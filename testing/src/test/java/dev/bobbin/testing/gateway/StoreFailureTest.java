@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.thread.Polling;
+import dev.bobbin.gateway.api.PendingCancellations;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.util.Deadline;
@@ -266,6 +267,82 @@ class StoreFailureTest {
         restored.finish(queued);
 
         assertThat(cluster.countStarted()).isZero();
+    }
+
+    /** The URL's time stands for the time since the snapshot, after which the cluster has forgotten the query. */
+    @ParameterizedTest
+    @CsvSource({"11, true, QUERY_OUTCOME_UNKNOWN", "4, true, ''", "11, false, ''"})
+    void anOldUrlStartsNothingAfterASnapshot(int ageMinutes, boolean restores, String expectedErrorName)
+            throws IOException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient client = deployment.startReadyGateway("first");
+        JsonNode queued = client.poll(enqueueDetachedQuery(client));
+        long issuedEpochMillis = System.currentTimeMillis() - ageMinutes * 60_000L;
+        if (restores) {
+            deployment.stopGateway("first");
+            try (Database database = Database.open(Configuration.of(deployment.createGatewayProperties("other", 0)))) {
+                String json = database.query("SELECT query_json FROM queued_query", row -> row.getString(1))
+                        .getFirst()
+                        .replaceFirst("(\"startEpochMillis\":)\\d+", "$1" + issuedEpochMillis);
+                database.update("UPDATE queued_query SET query_json = ?", json);
+            }
+            deployment.startReadyGateway("first");
+        }
+
+        JsonNode response = client.getJson(
+                queued.required("nextUri").asString().replaceFirst("(?<=EpochMillis=)\\d+", "" + issuedEpochMillis));
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+        while (response.has("nextUri")) {
+            response = client.getJson(response.required("nextUri").asString());
+        }
+
+        assertThat(response.at("/error/errorName").asString("")).isEqualTo(expectedErrorName);
+        assertThat(cluster.countStarted()).isEqualTo(expectedErrorName.isEmpty() ? 1 : 0);
+    }
+
+    @Test
+    void aCancellationThatReachesNeitherTheStoreNorALeaderOutlastsARestart() throws SQLException {
+        deployment.clusters.getFirst().setLeader(ScriptedCluster.NO_LEADER);
+        JsonNode queued = cancelDuringQueueOutage(deployment.startGateway("first"), 503);
+        deployment.stopGateway("first");
+        endQueueOutage();
+        deployment.clusters.getFirst().setLeader(1);
+        RawClient client = deployment.startReadyGateway("first");
+        client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+        assertThat(client.finish(queued).at("/error/errorName").asString("no error"))
+                .isEqualTo("USER_CANCELED");
+    }
+
+    /** @param restartedName the gateway that took the kill, or one that has read it from the store */
+    @ParameterizedTest
+    @CsvSource({"first, true", "first, false", "second, true"})
+    void aKillPrecedesThePollOfItsWriteAfterARestartWithoutTheStore(String restartedName, boolean stored)
+            throws SQLException {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
+        RawClient first = deployment.startReadyGateway("first");
+        JsonNode write = first.poll(first.post("INSERT"));
+        cluster.setLeader(ScriptedCluster.NO_LEADER);
+        if (!stored) {
+            executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
+        }
+        assertThat(first.getStatus("DELETE", "/api/v1/queries/" + RawClient.getId(write)))
+                .isEqualTo(503);
+        deployment.stopGateway("first");
+        if (restartedName.equals("second")) {
+            deployment.startGateway("second");
+            Await.until(() -> Files.exists(directory.resolve("second").resolve(PendingCancellations.FILE_NAME)));
+            deployment.stopGateway("second");
+        }
+        if (stored) {
+            executeInStore("ALTER TABLE pending_cancellation RENAME TO unreadable");
+        }
+        cluster.setLeader(1);
+        ScriptedQuery query = deployment.getQuery(write);
+        RawClient restarted = deployment.startReadyGateway(restartedName);
+
+        assertThat(restarted.poll(write).has("error")).isTrue();
+        assertThat(query.cancelReceived).isTrue();
     }
 
     @Test
