@@ -8,6 +8,8 @@
   dropped last task ran again started anew. The group's check acted only on its largest query, which was the suspended one.
 - **Fix:** Every waiting query has a position, so finitely many precede it, each for one timeout. A timeout restarts only after the query has saved a
   task. Both kinds of quota leave out the waiting queries when they check another.
+- **Other users:** An independent tester of the core found that a wait for one user's quota also suspended every large query of a group with `maxSpoolSize`, however
+  high: an aggregation took 129 s instead of 16. A wait now records its quota, and precedes only queries under that one (`waitForAUsersQuotaSuspendsNoOtherUserOfTheGroup`).
 - **Failed attempts:** None. Starting the timeout with the wait behind others was rejected: it would be nearly over when the query's turn comes.
 - **Cost:** A query that exceeds the quota again without having saved a task fails by name, instead of waiting a second time.
 - **Test:** `ResultRetentionTest.laterQueriesDoNotExtendAWaitBehindAnEarlierOne`, `waitForAQuotaDoesNotRestartWithoutProgress` and

@@ -347,6 +347,26 @@ class ResultRetentionTest {
         assertThat(findPageErrorName(cluster, first)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitForAUsersQuotaSuspendsNoOtherUserOfTheGroup(boolean groupQuota) throws IOException {
+        options.properties.put("query.max-result-fraction", groupQuota ? "1" : "0.2");
+        options.setResourceGroups(
+                directory,
+                "[{'name': 'default', 'maxSpoolSize': '10TB', 'maxSpoolSizePerUser': '%s'}]"
+                        .formatted(groupQuota ? "60MB" : "10TB"));
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        createResult(cluster, "user", 50, false);
+        SimulatedClient waiting = cluster.submit(QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, 20, List.of(0), 10).withOutputBytes(MEGABYTE)));
+        cluster.events.runFor(5000);
+
+        assertThat(createResult(cluster, "other", 40, false).failure).isNull();
+        assertThat(waiting.status.waitReason()).startsWith("results that were read");
+        assertThat(cluster.runUntilDone(waiting)).isGreaterThan(100_000);
+    }
+
     /** Each small query passes the large one, exceeds the quota and then waits for 150 s, since the first result is never idle. */
     @Test
     void laterQueriesDoNotExtendAWaitBehindAnEarlierOne() throws IOException {

@@ -1,15 +1,14 @@
 package dev.bobbin.coordinator.scheduler.capacity;
 
 import dev.bobbin.coordinator.CoordinatorErrorCode;
-import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.Query;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -20,8 +19,11 @@ final class QuotaWaits {
     /** A query that holds at most this fraction of the spool passes those that wait. */
     private static final double MAX_PASSING_FRACTION = 0.01;
 
-    /** @param progress the value of {@link Query#countProgress} at {@code startMillis} */
-    private record Timer(long startMillis, long progress) {}
+    /**
+     * @param progress the value of {@link Query#countProgress} at {@code startMillis}
+     * @param scopes the quotas that the query has exceeded since then
+     */
+    private record Timer(long startMillis, long progress, Set<QuotaScope> scopes) {}
 
     private final LeaderContext context;
     private final SpoolCapacity capacity;
@@ -40,7 +42,7 @@ final class QuotaWaits {
     }
 
     /** Takes idle results of {@code owners} out of the quota. If that leaves an excess, suspends or fails the query. */
-    void resolveExcess(QueryRun run, Predicate<QueryOwner> owners, long excessBytes, Supplier<String> message) {
+    void resolveExcess(QueryRun run, QuotaScope owners, long excessBytes, Supplier<String> message) {
         long missingBytes = excessBytes <= 0 ? 0 : excessBytes - endedQueries.reclaimQuota(owners, excessBytes);
         if (missingBytes <= 0) {
             return;
@@ -56,30 +58,37 @@ final class QuotaWaits {
     }
 
     /** Starts the query's timeout, which ends the wait for a result that keeps getting requests. */
-    boolean mayWait(QueryRun run, Predicate<QueryOwner> owners, long missingBytes) {
+    boolean mayWait(QueryRun run, QuotaScope owners, long missingBytes) {
         if (endedQueries.sumReadResultBytes(owners) < missingBytes) {
             return false;
         }
         order.add(run);
-        timers.putIfAbsent(run, new Timer(context.getMillis(), run.getState().countProgress()));
+        timers.computeIfAbsent(
+                        run, _ -> new Timer(context.getMillis(), run.getState().countProgress(), new HashSet<>()))
+                .scopes()
+                .add(owners);
         return hasRunningTimer(run);
     }
 
     /** Returns whether the query has its own timeout, or waits behind one. Its size then must not exempt smaller queries from a quota. */
-    boolean isQueued(QueryRun run, Predicate<QueryOwner> owners) {
-        return hasRunningTimer(run) || (order.contains(run) && hasPredecessor(run, owners));
+    boolean isQueued(QueryRun run, QuotaScope owners) {
+        return hasPriority(run, owners) || (order.contains(run) && hasPredecessor(run, owners));
     }
 
-    /** Returns whether a running query of {@code owners} began to wait before {@code run}. It keeps that priority until its timeout. */
-    private boolean hasPredecessor(QueryRun run, Predicate<QueryOwner> owners) {
+    /** Returns whether a running query began to wait for the quota of {@code owners} before {@code run}. It keeps that priority until its timeout. */
+    private boolean hasPredecessor(QueryRun run, QuotaScope owners) {
         return order.stream()
                 .takeWhile(other -> other != run)
-                .anyMatch(other ->
-                        hasRunningTimer(other) && other.isAdmitted() && owners.test(QueryOwner.of(other.getState())));
+                .anyMatch(other -> other.isAdmitted() && hasPriority(other, owners));
+    }
+
+    private boolean hasPriority(QueryRun run, QuotaScope owners) {
+        Timer timer = timers.get(run);
+        return timer != null && timer.scopes().contains(owners) && hasRunningTimer(run);
     }
 
     /** Suspends the query if it has a predecessor, whose space its {@code ownBytes} would take, and returns whether it did. */
-    boolean waitBehindPredecessors(QueryRun run, Predicate<QueryOwner> owners, long ownBytes) {
+    boolean waitBehindPredecessors(QueryRun run, QuotaScope owners, long ownBytes) {
         boolean mustWait = ownBytes > MAX_PASSING_FRACTION * capacity.getCapacityBytes() && hasPredecessor(run, owners);
         if (mustWait) {
             order.add(run);

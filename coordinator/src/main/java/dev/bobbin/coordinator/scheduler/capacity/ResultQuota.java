@@ -10,7 +10,6 @@ import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.Query;
 import java.util.LongSummaryStatistics;
-import java.util.function.Predicate;
 
 /**
  * Limits each user's results to a fraction of the spool that the results of other users leave. A result stays for as long as its
@@ -33,27 +32,26 @@ record ResultQuota(
             return;
         }
         long ownBytes = getResultBytes(run) + unloggedBytes;
-        String user = QueryOwner.of(run.getState()).user();
-        Predicate<QueryOwner> isUser = owner -> owner.user().equals(user);
-        if (waits.waitBehindPredecessors(run, isUser, ownBytes)) {
+        QuotaScope scope = new QuotaScope(null, QueryOwner.of(run.getState()).user());
+        if (waits.waitBehindPredecessors(run, scope, ownBytes)) {
             return;
         }
         // A small result passes the waiting ones, but must fit the limit without them.
         LongSummaryStatistics otherBytes = queries.getRunning().stream()
-                .filter(other -> other != run && isUser.test(QueryOwner.of(other.getState())) && writesResult(other))
-                .filter(other -> !waits.isQueued(other, isUser))
+                .filter(other -> other != run && scope.test(QueryOwner.of(other.getState())) && writesResult(other))
+                .filter(other -> !waits.isQueued(other, scope))
                 .mapToLong(ResultQuota::getResultBytes)
                 .summaryStatistics();
         // The results of others may lower the limit below what the user holds, which must not fail the user's small
         // queries.
-        long foreignBytes = capacity.isSmall(ownBytes) ? 0 : endedQueries.sumResultBytes(isUser.negate());
+        long foreignBytes = capacity.isSmall(ownBytes) ? 0 : endedQueries.sumResultBytes(scope.negate());
         long limitBytes = (long) (fraction * Math.max(0, capacity.estimateInstalledBytes() - foreignBytes));
-        long retainedBytes = endedQueries.sumResultBytes(isUser);
+        long retainedBytes = endedQueries.sumResultBytes(scope);
         long excessBytes = ownBytes + otherBytes.getSum() + retainedBytes - limitBytes;
         if (ownBytes > 0 && ownBytes >= otherBytes.getMax()) {
             waits.resolveExcess(
                     run,
-                    isUser,
+                    scope,
                     excessBytes,
                     () ->
                             "The result takes %s of the spool and the user's other results take %s, but %s allows %s. Free a result with kill_query, or write the rows to a table"

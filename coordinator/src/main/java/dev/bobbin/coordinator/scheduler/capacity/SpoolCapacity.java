@@ -151,7 +151,7 @@ public final class SpoolCapacity {
                 ? Optional.empty()
                 : Optional.of(new SpaceDeficit(
                         Math.max(1, minBytes - availableBytes),
-                        _ -> true,
+                        QuotaScope.WHOLE_SPOOL,
                         CoordinatorErrorCode.SPOOL_CAPACITY_EXCEEDED,
                         "%s needed, %s free"
                                 .formatted(formatSize(neededBytes), formatSize(Math.max(0, availableBytes)))));

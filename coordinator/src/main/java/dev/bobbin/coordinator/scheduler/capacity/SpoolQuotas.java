@@ -16,19 +16,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Enforces the {@link ResultQuota}, and {@code maxSpoolSize} and {@code maxSpoolSizePerUser}, which cover running queries and retained results. */
 public final class SpoolQuotas {
-    /** @param user null for the quota of the whole group */
-    private record Quota(String groupName, @Nullable String user, long limitBytes) {
-        boolean covers(QueryOwner owner) {
-            return owner.groupName().equals(groupName)
-                    && (user == null || owner.user().equals(user));
-        }
-
+    private record Quota(QuotaScope scope, long limitBytes) {
         String describe() {
-            return (user == null ? "" : "the user in ") + "resource group '" + groupName + "'";
+            return (scope.user() == null ? "" : "the user in ") + "resource group '" + scope.groupName() + "'";
         }
     }
 
@@ -71,7 +64,7 @@ public final class SpoolQuotas {
                 .distinct()
                 .toList()) {
             streamRuns(quota)
-                    .filter(run -> !waits.waitBehindPredecessors(run, quota::covers, SpoolCapacity.getNeededBytes(run)))
+                    .filter(run -> !waits.waitBehindPredecessors(run, quota.scope(), SpoolCapacity.getNeededBytes(run)))
                     .max(Comparator.comparingLong(SpoolCapacity::getNeededBytes))
                     .ifPresent(largest -> enforceQuota(quota, largest, 0, 0));
         }
@@ -114,7 +107,7 @@ public final class SpoolQuotas {
     }
 
     /** Returns whether a queued query should wait for results of {@code owners} that were read to the end. */
-    boolean mayWaitForResults(QueryRun run, Predicate<QueryOwner> owners, long missingBytes) {
+    boolean mayWaitForResults(QueryRun run, QuotaScope owners, long missingBytes) {
         return waits.mayWait(run, owners, missingBytes);
     }
 
@@ -123,8 +116,8 @@ public final class SpoolQuotas {
         long ownBytes = SpoolCapacity.getNeededBytes(run) + unloggedBytes;
         for (Quota quota : listQuotas(run)) {
             // A small query passes the waiting ones, but must fit the quota without them.
-            Predicate<QueryRun> isPassed = other -> other != run && waits.isQueued(other, quota::covers);
-            if (!waits.waitBehindPredecessors(run, quota::covers, ownBytes)
+            Predicate<QueryRun> isPassed = other -> other != run && waits.isQueued(other, quota.scope());
+            if (!waits.waitBehindPredecessors(run, quota.scope(), ownBytes)
                     && streamRuns(quota)
                             .allMatch(
                                     other -> SpoolCapacity.getNeededBytes(other) <= ownBytes || isPassed.test(other))) {
@@ -148,7 +141,7 @@ public final class SpoolQuotas {
             if (missingBytes > 0) {
                 return Optional.of(new SpaceDeficit(
                         missingBytes,
-                        quota::covers,
+                        quota.scope(),
                         CoordinatorErrorCode.EXCEEDED_SPOOL_LIMIT,
                         formatSize(neededBytes) + " needed, and " + describeUse(quota, 0)));
             }
@@ -160,7 +153,7 @@ public final class SpoolQuotas {
         long excessBytes = getUsedBytes(quota) + unloggedBytes - exemptBytes - quota.limitBytes();
         waits.resolveExcess(
                 victim,
-                quota::covers,
+                quota.scope(),
                 excessBytes,
                 () -> "The query holds %s in the spool, and %s"
                         .formatted(
@@ -173,26 +166,29 @@ public final class SpoolQuotas {
                 .formatted(
                         quota.describe(),
                         formatSize(getUsedBytes(quota) + unloggedBytes),
-                        formatSize(endedQueries.sumResultBytes(quota::covers)),
+                        formatSize(endedQueries.sumResultBytes(quota.scope())),
                         formatSize(quota.limitBytes()));
     }
 
     private long getUsedBytes(Quota quota) {
         return streamRuns(quota).mapToLong(SpoolCapacity::getNeededBytes).sum()
-                + endedQueries.sumResultBytes(quota::covers);
+                + endedQueries.sumResultBytes(quota.scope());
     }
 
     private Stream<QueryRun> streamRuns(Quota quota) {
         return queries.getRunning().stream()
-                .filter(run -> quota.covers(QueryOwner.of(run.getState())) && !context.isFailing(run.getId()));
+                .filter(run -> quota.scope().test(QueryOwner.of(run.getState())) && !context.isFailing(run.getId()));
     }
 
     private static List<Quota> listQuotas(QueryRun run) {
         QueryOwner owner = QueryOwner.of(run.getState());
         return Stream.of(
                         new Quota(
-                                owner.groupName(), owner.user(), run.getGroup().maxSpoolBytesPerUser()),
-                        new Quota(owner.groupName(), null, run.getGroup().maxSpoolBytes()))
+                                new QuotaScope(owner.groupName(), owner.user()),
+                                run.getGroup().maxSpoolBytesPerUser()),
+                        new Quota(
+                                new QuotaScope(owner.groupName(), null),
+                                run.getGroup().maxSpoolBytes()))
                 .filter(quota -> quota.limitBytes() != Long.MAX_VALUE)
                 .toList();
     }
