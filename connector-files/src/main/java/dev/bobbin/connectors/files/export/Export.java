@@ -114,6 +114,11 @@ public record Export(
         storage.createFileIfAbsent(stateDirectory + "/" + UUID.randomUUID(), new byte[0]);
     }
 
+    /** A staged file has a hidden name of its own, since it stays beside its part if the storage denies its deletion. */
+    String getStagedPrefix() {
+        return stagingDirectory + "/_";
+    }
+
     /** {@code _SUCCESS} is staged beside the staging directory, so that nothing remains to be removed when a consumer sees it. */
     String getMarkerPrefix() {
         return stagingDirectory + "-";

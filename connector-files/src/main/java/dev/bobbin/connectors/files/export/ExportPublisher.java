@@ -46,7 +46,7 @@ record ExportPublisher(FileStorage storage, String key, Export export) {
         ExportFormat format = export.createFormat();
         String successFile = stageFile(export.getMarkerPrefix(), new byte[0]);
         String declaration = format.findDeclaration()
-                .map(json -> stageFile(export.stagingDirectory() + "/", json.getBytes(UTF_8)))
+                .map(json -> stageFile(export.getStagedPrefix(), json.getBytes(UTF_8)))
                 .orElse(null);
         List<String> parts = written.isEmpty()
                 ? List.of(new ExportWriter(storage, export, Long.MAX_VALUE).writeEmptyFile())

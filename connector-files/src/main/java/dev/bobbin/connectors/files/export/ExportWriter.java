@@ -82,7 +82,7 @@ final class ExportWriter implements TableWriter {
     }
 
     private OpenFile startFile() {
-        String location = export.stagingDirectory() + "/" + UUID.randomUUID();
+        String location = export.getStagedPrefix() + UUID.randomUUID();
         OutputFile output = storage.createFile(location);
         openFile = new OpenFile(location, output, format.createEncoder(output, memoryLimitBytes));
         openRowCount = 0;

@@ -22,6 +22,7 @@ import dev.bobbin.spi.write.TableWriter;
 import dev.bobbin.testing.objectstore.SlowObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -141,6 +142,30 @@ class ExportPauseTest {
         Statement statement = writeRows("t", "CSV", rowCount);
         storage.createFileIfAbsent(schemaDirectory + "/t/_SUCCESS", new byte[0]);
         assertThat(statement.commit(storage, LEADER)).isInstanceOf(CommitResult.Rejected.class);
+    }
+
+    /** An object store then keeps the staged files, and some readers skip hidden files, but not hidden directories. */
+    @Test
+    void withoutTheRightToDeleteOnlyThePartsHaveVisibleNames() {
+        Statement statement = writeRows("t", "CSV", rowCount);
+        FileStorage restricted = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            if (Set.of("deleteFiles", "cleanDirectory").contains(method.getName())) {
+                throw FileStorage.createError("remove", "file", new AccessDeniedException("file"));
+            }
+            try {
+                return method.invoke(storage, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+
+        assertThat(statement.commit(restricted, LEADER)).isEqualTo(new CommitResult.Committed(rowCount));
+
+        assertThat(storage.listAllFiles(statement.export().directory()).keySet())
+                .map(location -> location.substring(location.lastIndexOf('/') + 1))
+                .filteredOn(name -> !FileStorage.isHidden(name))
+                .hasSize(Math.max(rowCount, 1))
+                .allMatch(name -> name.startsWith("part-"));
     }
 
     /** Runs {@code duringPause} before one storage call, after which the fence fails, and {@code check} when the commit has returned. */
