@@ -8,8 +8,10 @@
 - **Failed attempts:** The first version shifted the new entry of the snapshot log too, and a tester found that `FOR TIMESTAMP AS OF now()` omitted
   confirmed writes. The entry now keeps its time if the log stays sorted, and otherwise a property has the true time for time travel. Lowering
   the stored times was not built: it would destroy a right history whenever the present clock is the wrong one.
-- **Still open:** A REST server makes the library's check with its own clock, so no client can commit. `iceberg-hive` does not shift times either;
-  that was not built.
+- **Hive Metastore:** `iceberg-hive` now shifts the times too (`HiveInteroperabilityIT.writesATableWhoseLastCommitIsInTheFuture`).
+- **Still open:** A REST server makes the library's check with its own clock. A client chooses only the snapshot's time, so both choices were given to the
+  server's code (library 1.12). The present time fails with "Expected sorted snapshot log entries", and a time after the last entry with "Invalid update
+  timestamp". The second also refuses a client whose clock is ahead, so with that library only the server's own clock can cause this state.
 - **Cost:** Until that time is reached, other engines' time travel shows the table from before a wrongly dated snapshot, and each commit converts the
   metadata twice more.
 - **Test:** `ForeignMetadataTest.writesATableWhoseLastCommitIsInTheFuture`; `RestKnownIssuesTest.writesATableWhoseLastCommitIsInTheFuture` is expected

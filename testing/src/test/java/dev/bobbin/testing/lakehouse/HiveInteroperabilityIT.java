@@ -28,9 +28,11 @@ import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.testing.process.ChildProcess;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,6 +81,7 @@ class HiveInteroperabilityIT {
             ROW FORMAT DELIMITED FIELDS TERMINATED BY ';' COLLECTION ITEMS TERMINATED BY ',' NULL DEFINED AS 'N' LOCATION '$ROOT/malformed'
             CREATE VIEW s.spark_view AS SELECT 1 AS a
             CREATE TABLE lake.s.writable (id int) TBLPROPERTIES ('engine.hive.lock-enabled' = 'false')
+            CREATE TABLE lake.s.ahead TBLPROPERTIES ('engine.hive.lock-enabled' = 'false') AS SELECT 1 AS id
             CREATE TABLE lake.s.in_iceberg AS SELECT id, name, items FROM source
             """;
 
@@ -163,6 +166,7 @@ class HiveInteroperabilityIT {
                         "spark.hadoop.iceberg.engine.hive.lock-enabled",
                         "false"),
                 statements);
+        moveCommitToTheFuture(root.resolve("warehouse/s.db/ahead/metadata"));
         glue.copyDatabase(
                 MetastoreConfig.createThriftMetastore(new CatalogConfig("hive", Configuration.of(settings))), "s");
     }
@@ -313,6 +317,27 @@ class HiveInteroperabilityIT {
         assertThat(responses)
                 .map(response -> response.fields().isEmpty())
                 .containsExactly(false, true, true, false, false);
+    }
+
+    @Test
+    void writesATableWhoseLastCommitIsInTheFuture() {
+        query("INSERT INTO ahead VALUES 2");
+        query("ALTER TABLE ahead ADD COLUMN name varchar");
+        query("INSERT INTO ahead VALUES (3, 'a')");
+
+        assertThat(query("SELECT id FROM ahead ORDER BY id")).isEqualTo(query("VALUES 1, 2, 3"));
+    }
+
+    /** It precedes the first load of the table, whose metadata files are cached. */
+    private static void moveCommitToTheFuture(Path metadataDirectory) throws IOException {
+        long futureMillis = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(metadataDirectory, "[0-9]*.metadata.json")) {
+            Path file = Iterables.getOnlyElement(files);
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replaceAll("(\"(?:last-updated|timestamp)-ms\" ?: ?)\\d+", "$1" + futureMillis));
+        }
     }
 
     @Test

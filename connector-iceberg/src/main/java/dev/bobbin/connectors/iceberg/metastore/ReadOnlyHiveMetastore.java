@@ -20,11 +20,19 @@ public class ReadOnlyHiveMetastore implements Metastore {
 
     private final HiveMetastore client;
     private final FileIO files;
-    private final Cache<String, TableMetadata> tables = MetadataCaches.create(table -> table);
+    private final Cache<String, TableMetadata> tables;
 
     public ReadOnlyHiveMetastore(HiveMetastore client, FileIO files) {
         this.client = client;
         this.files = files;
+        tables = MetadataCaches.create(table -> table);
+    }
+
+    /** Shares the cache of {@code other}. */
+    ReadOnlyHiveMetastore(ReadOnlyHiveMetastore other) {
+        client = other.client;
+        files = other.files;
+        tables = other.tables;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.metastore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.metastore.thrift.ConditionalTableUpdate;
@@ -25,11 +26,29 @@ public final class WritableHiveMetastore extends ReadOnlyHiveMetastore {
             "current-(schema|snapshot-.*)|snapshot-count|default-(partition-spec|sort-order)|numFiles|numRows|totalSize|COLUMN_STATS_ACCURATE");
 
     private final ThriftMetastore client;
+    private final boolean shiftsTimes;
     private volatile boolean checksConditions;
 
     public WritableHiveMetastore(ThriftMetastore client, FileIO files) {
         super(client, files);
         this.client = client;
+        shiftsTimes = false;
+    }
+
+    private WritableHiveMetastore(WritableHiveMetastore unshifted) {
+        super(unshifted);
+        client = unshifted.client;
+        shiftsTimes = true;
+    }
+
+    @Override
+    public Metastore forCommit() {
+        return new WritableHiveMetastore(this);
+    }
+
+    @Override
+    public Optional<TableMetadata> findTable(QualifiedName name) {
+        return super.findTable(name).map(table -> shiftsTimes ? FutureTimes.shiftToPresent(table) : table);
     }
 
     /** A writer that takes the metastore's locks sends no condition, so it could overwrite a commit that took none. */
@@ -91,7 +110,9 @@ public final class WritableHiveMetastore extends ReadOnlyHiveMetastore {
                 IcebergLocations.getMetadataDirectory(put.updated()),
                 PointerMetastore.getNextVersion(base.metadataFileLocation()),
                 UUID.randomUUID());
-        TableMetadataParser.write(put.updated(), newFiles.newOutputFile(location));
+        TableMetadataParser.write(
+                FutureTimes.restoreTimes(put.updated(), base, readTable(base.metadataFileLocation())),
+                newFiles.newOutputFile(location));
         parameters.put(LOCATION_PARAMETER, location);
         // The other writers send their columns with each commit, and the metastore compares them with its copy.
         ConditionalTableUpdate complete = HiveColumns.findChangedColumns(
