@@ -67,6 +67,10 @@ public final class ViewChange {
                     columnComments.put(change.column(), change.comment());
                 }
             }
+            if (!attempt.metastore().hasLedger()) {
+                return CommitDecision.of(new Update.PutView(
+                        name, base, IcebergViews.setCommentProperty(name, base, change, attempt.key())));
+            }
             View commented = new View(
                     view.sql(),
                     view.columns(),

@@ -1,10 +1,12 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.view.ImmutableSQLViewRepresentation;
@@ -24,6 +26,9 @@ public record ViewDefinition(
     /** Bobbin uses Trino's SQL dialect, so the two engines can read each other's views. */
     public static final String DIALECT = "trino";
 
+    /** Followed by a version's ID, a period and a column's name. Such a property overrides the comment in that version's schema. */
+    public static final String COLUMN_COMMENT_PREFIX = "bobbin.column-comment.";
+
     /** Returns the metadata of a view whose current version is this one. {@code location} applies if it is new. */
     ViewMetadata createMetadata(@Nullable ViewMetadata base, Supplier<String> location) {
         ViewVersion version = ImmutableViewVersion.builder()
@@ -39,6 +44,11 @@ public record ViewDefinition(
                 .build();
         ViewMetadata.Builder builder =
                 base == null ? ViewMetadata.builder().setLocation(location.get()) : ViewMetadata.buildFrom(base);
+        if (base != null) {
+            builder.removeProperties(base.properties().keySet().stream()
+                    .filter(name -> name.startsWith(COLUMN_COMMENT_PREFIX) && !properties.containsKey(name))
+                    .collect(Collectors.toSet()));
+        }
         if (base != null && changesOnlyComment(base, version)) {
             // A REST server applies the changes to its present view, whose text and owner another engine may have
             // replaced.
@@ -56,7 +66,8 @@ public record ViewDefinition(
                 && current.defaultNamespace().equals(defaultNamespace)
                 && base.schema().sameSchema(schema)
                 && Set.of(Metastore.KEY_PROPERTY, ViewProperties.COMMENT, ViewProperties.REPLACE_DROP_DIALECT_ALLOWED)
-                        .containsAll(getChangedProperties(base).keySet());
+                        .containsAll(Sets.filter(
+                                getChangedProperties(base).keySet(), name -> !name.startsWith(COLUMN_COMMENT_PREFIX)));
     }
 
     private Map<String, String> getChangedProperties(ViewMetadata base) {

@@ -10,11 +10,12 @@ import dev.bobbin.connectors.iceberg.metastore.ViewDefinition;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.spi.View;
+import dev.bobbin.spi.write.TableAlteration;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.view.SQLViewRepresentation;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class IcebergViews {
     /** Trino's name for the owner of a view with SECURITY DEFINER. */
     private static final String OWNER_PROPERTY = "trino.run-as-owner";
+
+    /** Precedes the text in a column's comment property. Any other value means that the column has no comment. */
+    private static final String COMMENT_TAG = "text:";
 
     private IcebergViews() {}
 
@@ -47,10 +51,50 @@ public final class IcebergViews {
                         : version.defaultNamespace().toString(),
                 Strings.emptyToNull(metadata.properties().get(OWNER_PROPERTY)),
                 Strings.emptyToNull(metadata.properties().get(TableDefinitions.COMMENT_PROPERTY)),
-                metadata.schema().columns().stream()
-                        .filter(field -> field.doc() != null)
-                        .collect(Collectors.toMap(
-                                field -> field.name().toLowerCase(Locale.ROOT), Types.NestedField::doc)));
+                getColumnComments(metadata));
+    }
+
+    private static Map<String, String> getColumnComments(ViewMetadata view) {
+        Map<String, String> comments = new HashMap<>();
+        for (Types.NestedField field : view.schema().columns()) {
+            String column = field.name().toLowerCase(Locale.ROOT);
+            String override = view.properties().get(getCommentProperty(view, column));
+            String comment = override == null
+                    ? field.doc()
+                    : override.startsWith(COMMENT_TAG) ? override.substring(COMMENT_TAG.length()) : null;
+            if (comment != null) {
+                comments.put(column, comment);
+            }
+        }
+        return comments;
+    }
+
+    private static String getCommentProperty(ViewMetadata view, String column) {
+        return ViewDefinition.COLUMN_COMMENT_PREFIX + view.currentVersionId() + "." + column;
+    }
+
+    /**
+     * Returns {@code base} with a comment that changes only its properties. A REST server would make a new version the current one even
+     * after another engine has replaced the view.
+     */
+    public static ViewDefinition setCommentProperty(
+            QualifiedName name, ViewMetadata base, TableAlteration.SetComment change, String key) {
+        Map<String, String> properties = new TreeMap<>(base.properties());
+        properties.put(Metastore.KEY_PROPERTY, key);
+        if (change.column() == null) {
+            properties.put(TableDefinitions.COMMENT_PROPERTY, Strings.nullToEmpty(change.comment()));
+        } else {
+            properties.put(
+                    getCommentProperty(base, change.column()),
+                    change.comment() == null ? "none" : COMMENT_TAG + change.comment());
+        }
+        ViewVersion version = base.currentVersion();
+        return new ViewDefinition(
+                describeView(name, base).sql(),
+                base.schema(),
+                version.defaultCatalog(),
+                version.defaultNamespace(),
+                properties);
     }
 
     /** @param replaced the view's current metadata, whose properties a replacement can overwrite but not remove */

@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -255,6 +256,47 @@ class UnconditionalRequestTest extends CatalogFixture {
                 .get()
                 .extracting(View::owner, View::comment)
                 .containsExactly("guest", "text");
+    }
+
+    @Test
+    void aColumnCommentKeepsTheTextThatAnotherEngineSetsDuringItsRequest() {
+        first.execute(prepareOwnedView("admin"));
+        server.delayNextChange(() -> useCatalogAsOtherEngine(other -> {
+            var view = other.loadView(TableIdentifier.of("s", "v"));
+            view.replaceVersion()
+                    .withQuery("trino", "SELECT 'replaced'")
+                    .withSchema(view.schema())
+                    .withDefaultNamespace(Namespace.empty())
+                    .commit();
+        }));
+
+        first.execute(prepareColumnComment("text"));
+
+        assertThat(second.catalog().findView("s", "v").orElseThrow().sql()).isEqualTo("SELECT 'replaced'");
+    }
+
+    @Test
+    void aColumnCommentLastsUntilItIsRemovedOrTheViewIsReplaced() {
+        first.execute(prepareView("v", "SELECT 1", SaveMode.FAIL));
+
+        first.execute(prepareColumnComment("text"));
+        first.execute(prepareComment());
+        assertThat(getColumnComments()).isEqualTo(Map.of("id", "text"));
+        first.execute(prepareColumnComment(null));
+        assertThat(getColumnComments()).isEmpty();
+        first.execute(prepareColumnComment(""));
+        assertThat(getColumnComments()).isEqualTo(Map.of("id", ""));
+        first.execute(prepareView("v", "SELECT 1", SaveMode.REPLACE));
+        assertThat(getColumnComments()).isEmpty();
+    }
+
+    private Map<String, String> getColumnComments() {
+        return second.catalog().findView("s", "v").orElseThrow().columnComments();
+    }
+
+    private Write prepareColumnComment(@Nullable String comment) {
+        return Write.of(first.catalog()
+                .beginCommentView(Lakehouse.createKey(), "s", "v", new TableAlteration.SetComment("id", comment)));
     }
 
     @Test
