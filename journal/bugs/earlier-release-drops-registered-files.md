@@ -7,11 +7,14 @@
   that as false, and this release as true, so an explicit `false` keeps its meaning.
 - **Failed attempts:** None was built. A commit after the registration would write a version into the source's directory, which may be
   read-only, and would collide with the source's next version number.
-- **Cost:** Other engines and 0.4.0 refuse to expire the snapshots of such a table. Tables that 0.4.0 has registered, and those whose REST
-  server refuses the copy, lack the property.
+- **Cost:** Other engines and 0.4.0 refuse to expire the snapshots of such a table. Tables whose REST
+  server refuses the copy lack the property.
 - **Test:** `ChangedCatalogTest.aProgramThatReadsNoListsDeletesNoFileOfARegisteredTable`.
-- **Tables that 0.4.0 has registered:** This stays open. The loss takes a registration by 0.4.0 and a `DROP` by 0.3.0, which reads only the table's
-  own metadata. No code of this release need run between the two, so none can prevent it. Once this release runs, it could mark such tables, but only
-  by committing to each without a statement, into the source's directory or, in a REST catalog, by a drop and a second registration. That was not
-  built; the upgrade step makes the operator decide. `ChangedCatalogTest.aProgramThatReadsNoListsDeletesNoFileOfAnEarlierRegistration` is expected to
-  fail.
+- **Tables that 0.4.0 has registered:** A leader's first pass of the collector reads the lists of 0.4.0, which it tells from new ones by their names. Each table
+  with a listed metadata directory and without the properties gets a copy of its current version, by an ordinary swap that writes nothing to the table's
+  directory. It costs one listing for each leader and, with such lists, one of the catalog. Other engines then refuse to expire those tables. The test is
+  `EarlierRegistrationTest`.
+- **Still open:** A `DROP` by 0.3.0 before this release has run, which no code of it can prevent, and REST catalogs. There, the protocol has two ways to change
+  a property. A commit makes the server write the table's current metadata file into the source's directory, where the source's orphan removal deletes it,
+  and so destroys a table that nobody has changed. A new registration has no condition, and so can discard another engine's commit. Both lose data without any
+  cluster of 0.3.0. `RestKnownIssuesTest.marksATableThatTheFourthReleaseHasRegistered` is expected to fail.

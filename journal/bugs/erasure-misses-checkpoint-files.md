@@ -9,8 +9,11 @@
   keep that time, so the bound is the modification time of its second-oldest snapshot's manifest list, or else of its metadata file. Later commits do
   not move it, so loads cannot fail every purge. For a dropped table in a directory that is not its own, the check precedes the deletion. The files
   are not deleted, since the storage does not tell a checkpoint from another cluster's running write.
-- **What remains:** A write that read the old rows and creates its first file after that bound gets only the warning, as does a denied listing. A purge beside a write that
-  began before the erasure now fails, and must be repeated.
+- **Late files:** A write that read the old rows and created its first file after that bound got only the warning, as did a denied listing. The name of each
+  file now has the snapshot on which its write began, and the purge fails if the table lacks that snapshot. A denied listing fails it until the operator
+  confirms `denied-listings`. A marker from the planning was rejected, since it costs each write a request, and stays after `EXPLAIN` or a failed planning.
+  A purge beside a write that began before the erasure fails, and must be repeated. The tests are `anErasureFailsIfAnEarlierWriteCreatesItsFirstFileAfterIt`
+  and `aPurgeThatMayNotLookForOpenWritesFailsUntilItIsConfirmed`, which replaces one that asserted only the warning.
 - **Cost:** A purge lists the data directory and reads the ledger for each write. The files still stay: until `kill_query` or the checkpoint's
   end, or in an emptied cluster until an operator deletes them.
 - **Test:** `IncompleteEvidenceTest.anErasureFailsWhileTheFilesOfAnEarlierWriteStay`, which replaces an expected failure that required the deletion,

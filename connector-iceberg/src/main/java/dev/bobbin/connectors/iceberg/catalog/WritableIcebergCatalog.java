@@ -526,8 +526,8 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
         prepareFileAccess(write);
         visibility.checkMarker(write.directory());
         return write instanceof ChangeRows
-                ? new RowChangeWriter(storage, write.directory(), write.layout(), memoryLimitBytes)
-                : new IcebergWriter(storage, write.directory(), write.layout(), memoryLimitBytes);
+                ? new RowChangeWriter(storage, write.getFilePrefix(), write.layout(), memoryLimitBytes)
+                : new IcebergWriter(storage, write.getFilePrefix(), write.layout(), memoryLimitBytes);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -10,6 +11,11 @@ import org.apache.iceberg.types.TypeUtil;
 /** A change whose tasks write files. */
 public sealed interface FileWrite extends SnapshotChange permits CreateTable, InsertRows, ChangeRows, RewriteFiles {
     FileLayout layout();
+
+    /** Returns the start of the location of each file that the tasks write. */
+    default String getFilePrefix() {
+        return IcebergLocations.getFilePrefix(directory(), table().snapshotId());
+    }
 
     /** Returns the spec of the new files in {@code current}, whose columns may have been added, renamed or widened since. */
     default PartitionSpec getCompatibleSpec(TableMetadata current) {

@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.deletion.GarbageRecorder;
+import dev.bobbin.connectors.iceberg.deletion.GarbageStore;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.deletion.Listings;
 import dev.bobbin.connectors.iceberg.deletion.ProtectedFiles;
@@ -54,7 +55,7 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
      * Deletes the garbage, and returns the warnings. The data files of a write that is neither committed nor cleaned up are no garbage, but
      * can have erased rows.
      *
-     * @throws BobbinException with {@code PURGE_INCOMPLETE} if such a write has files from before the drop or the expiry
+     * @throws BobbinException with {@code PURGE_INCOMPLETE} if such a write began before the drop or the expiry, or if they cannot be listed
      */
     public List<String> deleteGarbage(
             IcebergCollector collector, CatalogCalls calls, Metastore metastore, GarbageRecorder recorder) {
@@ -71,22 +72,31 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
                                         .isEmpty())
                                 .ifPresent(table -> checkNoneIsEarlier(
                                         listOpenWriteFiles(table, collector, metastore, recorder, warnings),
-                                        dropTime))));
+                                        dropTime,
+                                        metastore))));
         warnings.addAll(collector.purgeGarbage(purge));
         calls.run(
                 ACTION,
                 () -> metastore.findTable(purge.name()).ifPresent(table -> {
                     Map<String, Instant> files = listOpenWriteFiles(table, collector, metastore, recorder, warnings);
                     if (!files.isEmpty()) {
-                        checkNoneIsEarlier(files, storage.getModificationTime(getFileAfterExpiry(table)));
+                        checkNoneIsEarlier(files, storage.getModificationTime(getFileAfterExpiry(table)), metastore);
                     }
                     warnings.addAll(GarbageRecorder.describeKeptFiles(files.keySet(), OPEN_WRITE_REASON));
                 }));
         return warnings;
     }
 
-    private void checkNoneIsEarlier(Map<String, Instant> files, Instant cutoff) {
-        Set<String> directories = Maps.filterValues(files, cutoff::isAfter).keySet().stream()
+    /** A write can create its first file long after it has read its rows, so its start snapshot must not be erased either. */
+    private void checkNoneIsEarlier(Map<String, Instant> files, Instant cutoff, Metastore metastore) {
+        Optional<TableMetadata> current = files.isEmpty() ? Optional.empty() : metastore.findTable(purge.name());
+        Set<String> directories = files.entrySet().stream()
+                .filter(file -> cutoff.isAfter(file.getValue())
+                        || IcebergLocations.findStartSnapshotId(file.getKey())
+                                .filter(id ->
+                                        current.map(table -> table.snapshot(id)).isEmpty())
+                                .isPresent())
+                .map(Map.Entry::getKey)
                 .map(IcebergLocations::getParent)
                 .collect(Collectors.toCollection(TreeSet::new));
         if (!directories.isEmpty()) {
@@ -95,6 +105,19 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
                     "Data files of %s stay in %s, because %s. If its cluster was emptied and no other table uses them, delete them"
                             .formatted(purge.name(), String.join(", ", directories), OPEN_WRITE_REASON));
         }
+    }
+
+    /** Returns the warning about the denied listing of {@code directory}. */
+    private String checkDenialIsConfirmed(String directory, GarbageStore store) {
+        String problem = "The files of uncommitted writes may stay, because %s cannot be listed".formatted(directory);
+        String confirmation = store.getConfirmationFile(GarbageStore.DENIED_LISTINGS);
+        if (!store.hasFile(confirmation)) {
+            throw new BobbinException(
+                    ConnectorErrorCode.PURGE_INCOMPLETE,
+                    "%s. Grant that access or, if no write of %s is running or can be resumed, create the empty file %s"
+                            .formatted(problem, purge.name(), confirmation));
+        }
+        return problem;
     }
 
     /** Returns a file that is not older than an expiry of all earlier snapshots. Later commits do not change it, so loads cannot fail every purge. */
@@ -124,9 +147,7 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
                 Listings.listIfPermitted(
                         storage,
                         IcebergLocations.getDataDirectory(table),
-                        directory ->
-                                warnings.add("The files of uncommitted writes may stay, because %s cannot be listed"
-                                        .formatted(directory))),
+                        directory -> warnings.add(checkDenialIsConfirmed(directory, recorder.store()))),
                 cutoff::isBefore);
         Set<String> listing = times.keySet();
         Set<String> files = new TreeSet<>(Sets.filter(
@@ -144,6 +165,7 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
         // An operator may have deleted the ledger's entries of expired writes.
         if (!openKeys.isEmpty()) {
             openKeys.removeAll(collector.listExpiredWriteKeys(purge, table));
+            openKeys.removeAll(collector.listLaterWriteKeys(table));
         }
         files.removeIf(
                 file -> !openKeys.contains(IcebergLocations.findWriteKey(file).orElseThrow()));

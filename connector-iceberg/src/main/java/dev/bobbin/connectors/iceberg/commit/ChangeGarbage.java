@@ -101,6 +101,13 @@ public final class ChangeGarbage {
 
     /** With a ledger, a move is conditional on its base. A REST catalog passes the last version to its {@code DropListener}. */
     void prepareSwap(String key, CatalogChange change, Update update) {
+        if (update instanceof Update.Move move && !metastore.get().hasLedger()) {
+            calls.run(
+                    "compare a table with its receipts",
+                    () -> CommitReceipts.findReceipts(recorder.store(), metastore.get())
+                            .ifPresent(receipts ->
+                                    receipts.compareWithTable(move.base().name())));
+        }
         Map<String, Pointer> dropsByKey = new LinkedHashMap<>();
         if (update instanceof Update.Move move && move.newName() == null) {
             if (!move.keepsFiles()) {

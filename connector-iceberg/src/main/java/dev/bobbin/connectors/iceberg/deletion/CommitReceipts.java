@@ -2,19 +2,21 @@ package dev.bobbin.connectors.iceberg.deletion;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.StorageFileIo;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
+import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.StorageErrors;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * as in a clone of a machine, lacks the commits that the original has made since. Either of them that finds a receipt of the other leaves
  * a marker, which stops the collectors of both.
  *
- * <p>With a ledger, a receipt has the commit's key and time. Otherwise each table's name has a directory, and a receipt has a hash of
+ * <p>With a ledger, a receipt has the commit's key, which the database also keeps outside the ledger. Otherwise each table's name has a directory, and a receipt has a hash of
  * the table's UUID and the sequence number and ID of its last snapshot. Every check lists the receipts before it reads the catalog.
  */
 public final class CommitReceipts {
@@ -58,9 +60,19 @@ public final class CommitReceipts {
     /** Follows the commit of {@code key} in a ledger. */
     public void addReceipt(String key) {
         Set<String> earlier = listReceipts(directory);
-        metastore
-                .findEntryTime(key)
-                .ifPresent(time -> replaceReceipts(earlier, this::fitsLedger, directory + "/" + key + "_" + time));
+        if (metastore.findOutcome(key).isEmpty()) {
+            return;
+        }
+        String receipt = directory + "/" + key;
+        if (!fitsLedger(earlier)) {
+            markDivergence();
+        } else if (!earlier.contains(receipt)) {
+            // The key is in the database for as long as its receipt exists.
+            metastore.addReceiptKey(key);
+            if (replaceReceipts(earlier, receipt)) {
+                metastore.removeReceiptKeys(Collections2.transform(earlier, IcebergLocations::getFileName));
+            }
+        }
     }
 
     /** Follows a commit to the table {@code name} without a ledger. Format version 1 has no sequence numbers. */
@@ -70,15 +82,31 @@ public final class CommitReceipts {
                 .findTable(name)
                 .filter(table -> table.lastSequenceNumber() > 0)
                 .ifPresent(table -> findSnapshotId(table, table.lastSequenceNumber())
-                        .ifPresent(id -> replaceReceipts(
-                                earlier,
-                                receipt -> !hasUuid(receipt, table.uuid()) || isInTable(receipt, table),
-                                "%s/%s_%d_%d"
-                                        .formatted(
-                                                getTableDirectory(name),
-                                                hashText(table.uuid()),
-                                                table.lastSequenceNumber(),
-                                                id))));
+                        .ifPresent(id -> {
+                            String receipt = "%s/%s_%d_%d"
+                                    .formatted(
+                                            getTableDirectory(name),
+                                            hashText(table.uuid()),
+                                            table.lastSequenceNumber(),
+                                            id);
+                            if (!fitsTable(earlier, table)) {
+                                markDivergence();
+                            } else if (!earlier.contains(receipt)) {
+                                var _ = replaceReceipts(earlier, receipt);
+                            }
+                        }));
+    }
+
+    /** Precedes a drop or a rename without a ledger, after which the receipts of {@code name} are removed. */
+    public void compareWithTable(QualifiedName name) {
+        Set<String> receipts = listReceipts(getTableDirectory(name));
+        if (!receipts.isEmpty()
+                && metastore
+                        .findTable(name)
+                        .filter(table -> !fitsTable(receipts, table))
+                        .isPresent()) {
+            markDivergence();
+        }
     }
 
     /** Follows a registration, which may give {@code name} an earlier version of its table. */
@@ -86,18 +114,23 @@ public final class CommitReceipts {
         storage.cleanDirectory(getTableDirectory(name), Set.of());
     }
 
-    private void replaceReceipts(Set<String> earlier, Predicate<String> isInCatalog, String receipt) {
-        if (!earlier.stream().allMatch(isInCatalog)) {
-            markDivergence();
-        } else if (!earlier.contains(receipt)) {
-            new StorageFileIo(storage).createEmptyFileIfMissing(receipt);
+    /** Returns false if {@code earlier} stay, because this cluster may not delete them. */
+    private boolean replaceReceipts(Set<String> earlier, String receipt) {
+        new StorageFileIo(storage).createEmptyFileIfMissing(receipt);
+        try {
             storage.deleteFiles(List.copyOf(earlier));
+            return true;
+        } catch (BobbinException e) {
+            if (!StorageErrors.isAccessDenied(e)) {
+                throw e;
+            }
+            return false;
         }
     }
 
     /** Lets a copy know of the divergence before its garbage is due. */
     void compareWithLedger() {
-        if (metastore.hasLedger() && !listReceipts(directory).stream().allMatch(this::fitsLedger)) {
+        if (metastore.hasLedger() && !fitsLedger(listReceipts(directory))) {
             markDivergence();
         }
     }
@@ -109,18 +142,22 @@ public final class CommitReceipts {
         Map<String, RelationSummary> relationsByDirectory = relations.stream()
                 .collect(Collectors.toMap(
                         relation -> getTableDirectory(relation.name()), relation -> relation, (first, _) -> first));
-        for (String receipt : receipts) {
+        Set<String> catalogReceipts = Sets.filter(
+                receipts, receipt -> IcebergLocations.getParent(receipt).equals(directory));
+        if (!fitsLedger(catalogReceipts)) {
+            markDivergence();
+            return Optional.empty();
+        }
+        for (String receipt : Sets.difference(receipts, catalogReceipts)) {
             String parent = IcebergLocations.getParent(receipt);
             RelationSummary table = relationsByDirectory.get(parent);
-            if (parent.equals(directory)
-                    ? !fitsLedger(receipt)
-                    : table != null
-                            && hasUuid(receipt, table.uuid())
-                            && parseSequenceNumber(receipt) > table.lastSequenceNumber()) {
+            if (table != null
+                    && hasUuid(receipt, table.uuid())
+                    && parseSequenceNumber(receipt) > table.lastSequenceNumber()) {
                 markDivergence();
                 return Optional.empty();
             }
-            if (!parent.equals(directory) && table == null) {
+            if (table == null) {
                 storage.deleteFiles(List.of(receipt));
                 storage.deleteEmptyDirectories(parent);
             }
@@ -129,22 +166,29 @@ public final class CommitReceipts {
     }
 
     public void removeAll() {
+        Set<String> receipts = listReceipts(directory);
         storage.cleanDirectory(directory, Set.of());
+        metastore.removeReceiptKeys(Collections2.transform(receipts, IcebergLocations::getFileName));
     }
 
     private void markDivergence() {
         new StorageFileIo(storage).createEmptyFileIfMissing(directory + "/" + DIVERGENCE_MARKER);
     }
 
-    /** An operator deletes the oldest entries first, whereas a copy lacks the newest. It returns false for the marker. */
-    private boolean fitsLedger(String receipt) {
-        List<String> parts = Splitter.on('_').splitToList(IcebergLocations.getFileName(receipt));
-        return parts.size() == 2
-                && (metastore.findOutcome(parts.getFirst()).isPresent()
-                        || metastore
-                                .findEntryTime(null)
-                                .filter(oldest -> oldest.compareTo(parts.getLast()) <= 0)
-                                .isEmpty());
+    /** Returns whether the catalog has the commits of {@code receipts}, none of which is the marker. */
+    private boolean fitsLedger(Set<String> receipts) {
+        Set<String> keys = receipts.isEmpty() ? Set.of() : metastore.listReceiptKeys();
+        return receipts.stream().allMatch(receipt -> {
+            String key = IcebergLocations.getFileName(receipt);
+            // A later commit may have removed the receipt and its key since the listing.
+            return keys.contains(key)
+                    || metastore.findOutcome(key).isPresent()
+                    || !listReceipts(directory).contains(receipt);
+        });
+    }
+
+    private static boolean fitsTable(Set<String> receipts, TableMetadata table) {
+        return receipts.stream().allMatch(receipt -> !hasUuid(receipt, table.uuid()) || isInTable(receipt, table));
     }
 
     private static boolean isInTable(String receipt, TableMetadata table) {

@@ -1,9 +1,5 @@
 package dev.bobbin.connectors.iceberg.deletion;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLEncoder;
-
 /** The empty files by which an operator lets the deletion of one record's files proceed on incomplete evidence. */
 record Confirmations(GarbageStore store, GarbageStore.Entry entry) {
     boolean isRecordConfirmed() {
@@ -24,25 +20,16 @@ record Confirmations(GarbageStore store, GarbageStore.Entry entry) {
         if (!isConfirmed(subject)) {
             throw new DeferredDeletionException(
                     "%s. Resolve that or, if no table needs the files, create the empty file %s (for all garbage, %s)"
-                            .formatted(reason, getRecordFile(), getSubjectFile(subject)));
+                            .formatted(reason, getRecordFile(), store.getConfirmationFile(subject)));
         }
     }
 
     boolean isConfirmed(String subject) {
-        return isRecordConfirmed() || store.hasFile(getSubjectFile(subject));
-    }
-
-    private String getSubjectFile(String subject) {
-        return String.join(
-                "/",
-                store.getWarehouse().getRoot(),
-                GarbageStore.DIRECTORY_NAME,
-                GarbageStore.CONFIRMATION_SUFFIX,
-                URLEncoder.encode(subject, UTF_8));
+        return isRecordConfirmed() || store.hasFile(store.getConfirmationFile(subject));
     }
 
     /** Precedes the use of an empty listing in place of a denied one. */
     void checkListingIsOptional(String directory) {
-        checkConfirmed("denied-listings", "the access to list %s is denied".formatted(directory));
+        checkConfirmed(GarbageStore.DENIED_LISTINGS, "the access to list %s is denied".formatted(directory));
     }
 }

@@ -21,6 +21,7 @@ import dev.bobbin.filesystem.OutputFile;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLEncoder;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,6 +57,9 @@ public final class GarbageStore {
     private static final String EMPTY_SUFFIX = ".empty";
     private static final String PASS_SUFFIX = ".pass";
     static final String CONFIRMATION_SUFFIX = ".confirmed";
+
+    /** The subject of the confirmation that covers every directory whose listing is denied. */
+    public static final String DENIED_LISTINGS = "denied-listings";
 
     /** A larger difference between the storage's clock and a coordinator's shows that one of them is wrong. */
     static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
@@ -494,7 +498,13 @@ public final class GarbageStore {
                 location + PURGE_SUFFIX));
     }
 
-    boolean hasFile(String location) {
+    /** Returns the file by which an operator confirms {@code subject} for all garbage. */
+    public String getConfirmationFile(String subject) {
+        return String.join(
+                "/", getWarehouse().getRoot(), DIRECTORY_NAME, CONFIRMATION_SUFFIX, URLEncoder.encode(subject, UTF_8));
+    }
+
+    public boolean hasFile(String location) {
         return new StorageFileIo(storage).newInputFile(location).exists();
     }
 

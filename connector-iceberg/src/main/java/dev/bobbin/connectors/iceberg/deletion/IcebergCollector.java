@@ -104,6 +104,7 @@ public final class IcebergCollector implements GarbageCollector {
     private final GarbageStore store;
     private final StorageClaims claims;
     private final RetainedRecords records;
+    private final EarlierRegistrations earlierRegistrations;
     private final OtherCatalogs otherCatalogs;
     private final Map<String, Deferral> deferrals = new ConcurrentHashMap<>();
 
@@ -122,6 +123,7 @@ public final class IcebergCollector implements GarbageCollector {
         store = recorder.store();
         claims = recorder.claims();
         records = new RetainedRecords(calls, metastore, recorder);
+        earlierRegistrations = new EarlierRegistrations(calls, metastore, store);
         this.otherCatalogs = otherCatalogs;
     }
 
@@ -170,6 +172,7 @@ public final class IcebergCollector implements GarbageCollector {
     public void collectGarbage() {
         linkOuterRecords();
         GarbageStore.Listing listing = records.completeRecords();
+        earlierRegistrations.markTables();
         deferrals.keySet().retainAll(listing.files().keySet());
         List<Entry> due = records.selectDue(listing, store.getClock().readEpochMillis()).stream()
                 .filter(entry -> Optional.ofNullable(deferrals.get(entry.location()))
@@ -292,6 +295,15 @@ public final class IcebergCollector implements GarbageCollector {
         keys.addAll(
                 ImportedFiles.readWriteKeys(new StorageFileIo(storage), MetadataDirectory.getHistory(table).stream()));
         return keys;
+    }
+
+    /** Returns the keys of the writes that another catalog with {@code table} may have committed. */
+    public Set<String> listLaterWriteKeys(TableMetadata table) {
+        return new MetadataDirectory(
+                        storage, Listings.listIfPermitted(storage, IcebergLocations.getMetadataDirectory(table)))
+                .readLaterVersions(table).stream()
+                        .flatMap(version -> ImportedFiles.getWriteKeys(version).stream())
+                        .collect(Collectors.toSet());
     }
 
     /** Returns the table that was last dropped as {@code name}. */

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -39,6 +40,10 @@ import tools.jackson.databind.json.JsonMapper;
 public record ProtectedFiles(FileStorage storage, String root) {
     private static final JsonMapper MAPPER = new JsonMapper();
     private static final String SUFFIX = ".json";
+
+    /** Release 0.4.0, which did not mark the tables that it registered, has written lists with only {@link #SUFFIX}. */
+    private static final String NEW_LIST_SUFFIX = ".2" + SUFFIX;
+
     private static final int MAX_FILES_PER_LIST = 10_000;
 
     /** Adds the files that {@code table} refers to, and all others in its directories. A repetition adds only those that its lists lack. */
@@ -71,6 +76,16 @@ public record ProtectedFiles(FileStorage storage, String root) {
         return Listings.listIfPermitted(storage, getDirectory(), onDenial).keySet().stream()
                 .filter(location -> location.endsWith(SUFFIX))
                 .toList();
+    }
+
+    /** Returns the normalized directories of the metadata files that release 0.4.0 has listed. */
+    Set<String> listEarlierMetadataDirectories() {
+        return listFiles(_ -> {}).stream()
+                .filter(list -> !list.endsWith(NEW_LIST_SUFFIX))
+                .flatMap(list -> readList(list).stream())
+                .filter(file -> file.contains(".metadata.json"))
+                .map(file -> IcebergLocations.normalize(IcebergLocations.getParent(file)))
+                .collect(Collectors.toSet());
     }
 
     /** Returns the locations that the catalog of {@code table} may have had when it wrote the table's lists, each with whether that is known. */
@@ -116,7 +131,7 @@ public record ProtectedFiles(FileStorage storage, String root) {
     private void writeList(String key, List<String> files) {
         byte[] bytes = MAPPER.writeValueAsString(files).getBytes(UTF_8);
         String location = "%s/%s/%s%s"
-                .formatted(getDirectory(), key, Hashing.farmHashFingerprint64().hashBytes(bytes), SUFFIX);
+                .formatted(getDirectory(), key, Hashing.farmHashFingerprint64().hashBytes(bytes), NEW_LIST_SUFFIX);
         if (new StorageFileIo(storage).newInputFile(location).exists()) {
             if (Arrays.equals(readBytes(location), bytes)) {
                 return;

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.metastore;
 
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Files;
+import com.google.common.primitives.Longs;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.filesystem.S3Storage;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.LocationUtil;
+import org.jspecify.annotations.Nullable;
 
 /** The directories of a table's files. */
 public final class IcebergLocations {
@@ -24,6 +26,8 @@ public final class IcebergLocations {
     private static final Pattern S3_SCHEME = Pattern.compile("^s3[an]:");
     private static final Pattern WRITE_FILE = Pattern.compile(".*/([0-9a-f]{32})/[^/]+", Pattern.DOTALL);
 
+    private static final Pattern START_SNAPSHOT = Pattern.compile("s(-?\\d+)_.*");
+
     private IcebergLocations() {}
 
     public static String getMetadataDirectory(TableMetadata table) {
@@ -33,6 +37,18 @@ public final class IcebergLocations {
     /** Returns the directory that holds the files of one change, and no others. */
     public static String getWriteDirectory(TableMetadata table, String key) {
         return getDataDirectory(table) + "/" + key;
+    }
+
+    /** The names of a write's files have the snapshot on which it began, so that a purge knows whether they can have erased rows. */
+    public static String getFilePrefix(String writeDirectory, @Nullable Long startSnapshotId) {
+        return writeDirectory + (startSnapshotId == null ? "/" : "/s" + startSnapshotId + "_");
+    }
+
+    /** Returns the snapshot ID in a name from {@link #getFilePrefix}. Releases up to 0.4.0 have written none. */
+    public static Optional<Long> findStartSnapshotId(String location) {
+        return Optional.of(START_SNAPSHOT.matcher(getFileName(location)))
+                .filter(Matcher::matches)
+                .map(name -> Longs.tryParse(name.group(1)));
     }
 
     public static String getDataDirectory(TableMetadata table) {

@@ -3,7 +3,6 @@ package dev.bobbin.connectors.iceberg.metastore;
 import static dev.bobbin.connectors.iceberg.metastore.JdbcTables.LEDGER;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.CharMatcher;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.AddSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Checkpoint;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.Entry;
@@ -14,10 +13,13 @@ import dev.bobbin.connectors.iceberg.metastore.PointerStore.RemoveSchema;
 import dev.bobbin.connectors.iceberg.metastore.PointerStore.SwapPointer;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -193,14 +195,32 @@ public final class JdbcPointerStore implements PointerStore, AutoCloseable {
     }
 
     @Override
-    public Optional<String> findEntryTime(@Nullable String key) {
-        createLedger();
-        return (key == null
-                        ? database.queryRows("SELECT committed_at FROM bobbin_commits ORDER BY committed_at LIMIT 1")
-                        : database.queryRows("SELECT committed_at FROM bobbin_commits WHERE idempotency_key = ?", key))
-                .stream()
-                        .map(row -> CharMatcher.inRange('0', '9').retainFrom(row.getFirst()))
-                        .findFirst();
+    public Set<String> listReceiptKeys() {
+        Set<String> keys = new HashSet<>();
+        if (tables.hasReceiptTable()) {
+            JdbcTables.runIfPermitted(() -> database.queryRows("SELECT idempotency_key FROM bobbin_receipts")
+                    .forEach(row -> keys.add(row.getFirst())));
+        }
+        return keys;
+    }
+
+    @Override
+    public void addReceiptKey(String key) {
+        JdbcTables.runIfPermitted(tables::createReceiptTable);
+        updateReceiptKey("INSERT INTO bobbin_receipts (idempotency_key) VALUES (?) ON CONFLICT DO NOTHING", key);
+    }
+
+    @Override
+    public void removeReceiptKeys(Collection<String> keys) {
+        keys.forEach(key -> updateReceiptKey("DELETE FROM bobbin_receipts WHERE idempotency_key = ?", key));
+    }
+
+    private void updateReceiptKey(String sql, String key) {
+        if (tables.hasReceiptTable()) {
+            JdbcTables.runIfPermitted(() -> {
+                var _ = database.runAction(connection -> JdbcDatabase.executeUpdate(connection, sql, key));
+            });
+        }
     }
 
     @Override

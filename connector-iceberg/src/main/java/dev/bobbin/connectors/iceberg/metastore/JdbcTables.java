@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.iceberg.jdbc.UncheckedSQLException;
 
-/** Creates the two tables of the Iceberg library's JDBC catalog, and reads their schema version. */
+/** Creates the two tables of the Iceberg library's JDBC catalog and that of the receipts' keys, and reads the schema version. */
 final class JdbcTables {
     static final String POINTERS = "iceberg_tables";
     static final String SCHEMAS = "iceberg_namespace_properties";
@@ -19,6 +19,8 @@ final class JdbcTables {
     static final String SCHEMAS_DEFINITION = """
         CREATE TABLE IF NOT EXISTS iceberg_namespace_properties (catalog_name VARCHAR(255) NOT NULL, namespace VARCHAR(255) NOT NULL,
           property_key VARCHAR(255), property_value VARCHAR(1000), PRIMARY KEY (catalog_name, namespace, property_key))""";
+
+    private static final String RECEIPTS = "bobbin_receipts";
 
     /** Insufficient privilege, read-only transaction. */
     private static final Pattern READ_ONLY_STATE = Pattern.compile("42501|25006");
@@ -42,11 +44,27 @@ final class JdbcTables {
 
     /** The library would add {@code iceberg_type} in a second statement, so a kill could leave a catalog that cannot store views. */
     void createMissingTables() {
-        createTable(POINTERS, getPointersDefinition(true));
+        createTable(POINTERS, "catalog_name", getPointersDefinition(true));
+        // A reader can load the catalog's tables without this one.
+        runIfPermitted(() -> createTable(SCHEMAS, "catalog_name", SCHEMAS_DEFINITION));
+    }
+
+    void createReceiptTable() {
+        createTable(
+                RECEIPTS,
+                "idempotency_key",
+                "CREATE TABLE IF NOT EXISTS bobbin_receipts (idempotency_key VARCHAR(255) PRIMARY KEY)");
+    }
+
+    boolean hasReceiptTable() {
+        return database.hasColumn(RECEIPTS, "idempotency_key");
+    }
+
+    /** Ignores the failure of {@code statement} if the user lacks a privilege, or the database is read-only. */
+    static void runIfPermitted(Runnable statement) {
         try {
-            createTable(SCHEMAS, SCHEMAS_DEFINITION);
+            statement.run();
         } catch (UncheckedSQLException e) {
-            // A reader can load the catalog's tables without this one.
             if (!JdbcDatabase.hasState(e, READ_ONLY_STATE)
                     && !(e.getCause() instanceof SQLException cause && cause.getErrorCode() == SQLITE_READONLY)) {
                 throw e;
@@ -55,21 +73,17 @@ final class JdbcTables {
     }
 
     /** In PostgreSQL, the second of two concurrent creations fails in spite of {@code IF NOT EXISTS}. */
-    private void createTable(String name, String definition) {
-        if (hasTable(name)) {
+    private void createTable(String name, String column, String definition) {
+        if (database.hasColumn(name, column)) {
             return;
         }
         try {
             var _ = database.runAction(connection -> JdbcDatabase.executeUpdate(connection, definition));
         } catch (UncheckedSQLException e) {
-            if (!hasTable(name)) {
+            if (!database.hasColumn(name, column)) {
                 throw e;
             }
         }
-    }
-
-    private boolean hasTable(String name) {
-        return database.hasColumn(name, "catalog_name");
     }
 
     /** Returns whether an earlier call of {@link #hasTypeColumn} has returned true. */

@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -104,6 +105,15 @@ public interface Metastore {
         return this;
     }
 
+    /**
+     * Replaces {@code base} with its {@linkplain RegisteredVersions registered version}. It needs a ledger.
+     *
+     * @return false if the table has changed
+     */
+    default boolean markAsRegistered(QualifiedName name, TableMetadata base, FileIO newFiles) {
+        throw new UnsupportedOperationException("Only a server writes this catalog's metadata files");
+    }
+
     /** Returns whether the name of a metadata file shows that this catalog wrote it. */
     default boolean hasWriterTag(String metadataLocation) {
         return false;
@@ -112,14 +122,15 @@ public interface Metastore {
     /** Returns the ledger's entry for an idempotency key. */
     Optional<ChangeOutcome> findOutcome(String key);
 
-    /**
-     * Returns digits that sort like the time of an entry, if operators may delete the ledger's old entries.
-     *
-     * @param key null for the oldest entry
-     */
-    default Optional<String> findEntryTime(@Nullable String key) {
-        return Optional.empty();
+    /** Returns the keys of the commits that have receipts. Unlike the ledger's entries, no operator deletes them. */
+    default Set<String> listReceiptKeys() {
+        return Set.of();
     }
+
+    /** Like {@link #removeReceiptKeys}, it does nothing if the database denies it. */
+    default void addReceiptKey(String key) {}
+
+    default void removeReceiptKeys(Collection<String> keys) {}
 
     /** Returns the marker file of a request of the change {@code key} that may still reach the catalog, and has no condition. */
     default Optional<String> findPendingRequest(String key) {

@@ -21,6 +21,7 @@ import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.io.ParallelLoader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -232,6 +233,15 @@ public final class PointerMetastore implements Metastore {
     }
 
     @Override
+    public boolean markAsRegistered(QualifiedName name, TableMetadata base, FileIO newFiles) {
+        String location = RegisteredVersions.writeVersion(base, warehouse.getRoot(), newFiles);
+        return store.apply(
+                UUID.randomUUID().toString().replace("-", ""),
+                ChangeOutcome.ofRows(0, null),
+                new SwapPointer(toPointer(name, base), new Pointer(name, Kind.TABLE, location)));
+    }
+
+    @Override
     public boolean hasWriterTag(String metadataLocation) {
         return metadataLocation.endsWith(computeWriterTag() + ".metadata.json");
     }
@@ -250,8 +260,18 @@ public final class PointerMetastore implements Metastore {
     }
 
     @Override
-    public Optional<String> findEntryTime(@Nullable String key) {
-        return store.findEntryTime(key);
+    public Set<String> listReceiptKeys() {
+        return store.listReceiptKeys();
+    }
+
+    @Override
+    public void addReceiptKey(String key) {
+        store.addReceiptKey(key);
+    }
+
+    @Override
+    public void removeReceiptKeys(Collection<String> keys) {
+        store.removeReceiptKeys(keys);
     }
 
     @Override

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -79,10 +81,14 @@ public interface PointerStore {
 
     Optional<ChangeOutcome> findOutcome(String key);
 
-    /** See {@link Metastore#findEntryTime}. */
-    default Optional<String> findEntryTime(@Nullable String key) {
-        return Optional.empty();
+    /** See {@link Metastore#listReceiptKeys}. */
+    default Set<String> listReceiptKeys() {
+        return Set.of();
     }
+
+    default void addReceiptKey(String key) {}
+
+    default void removeReceiptKeys(Collection<String> keys) {}
 
     /** Returns the metadata files of the ledger's drops, if the catalog's location can change. */
     default List<String> listDroppedLocations() {

@@ -25,13 +25,13 @@ final class DataFileFactory {
     private final String locationPrefix;
     private int fileCount;
 
-    DataFileFactory(FileStorage storage, String directory, FileLayout layout) {
+    DataFileFactory(FileStorage storage, String filePrefix, FileLayout layout) {
         this.storage = storage;
         schema = layout.getSchema();
         fields = toDefinitions(layout.getFileSchema().columns());
         metrics = MetricsConfig.from(layout.properties(), schema, SortOrder.unsorted());
         encoder = layout.createPageEncoder();
-        locationPrefix = directory + "/" + UUID.randomUUID();
+        locationPrefix = filePrefix + UUID.randomUUID();
     }
 
     private static List<FieldDefinition> toDefinitions(List<Types.NestedField> fields) {

@@ -60,11 +60,11 @@ public final class IcebergWriter implements TableWriter {
     private int[] rowPartitions = new int[0];
     private long retainedBytes;
 
-    public IcebergWriter(FileStorage storage, String directory, FileLayout layout, long memoryLimitBytes) {
+    public IcebergWriter(FileStorage storage, String filePrefix, FileLayout layout, long memoryLimitBytes) {
         this.storage = storage;
         this.memoryLimitBytes = memoryLimitBytes / 4 * 3;
         pendingFiles = new PendingFiles(memoryLimitBytes / 4);
-        factory = new DataFileFactory(storage, directory, layout);
+        factory = new DataFileFactory(storage, filePrefix, layout);
         partitions = new PartitionIndex(layout.getSpec());
         targetFileBytes = PropertyUtil.propertyAsLong(
                 layout.properties(),

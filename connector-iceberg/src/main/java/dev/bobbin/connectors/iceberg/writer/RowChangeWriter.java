@@ -49,10 +49,10 @@ public final class RowChangeWriter implements TableWriter {
     private final List<String> deleteLocations = new ArrayList<>();
     private long positionBytes;
 
-    public RowChangeWriter(FileStorage storage, String directory, FileLayout layout, long memoryLimitBytes) {
+    public RowChangeWriter(FileStorage storage, String filePrefix, FileLayout layout, long memoryLimitBytes) {
         this.storage = storage;
-        rowWriter = new IcebergWriter(storage, directory, layout, memoryLimitBytes / 4 * 3);
-        factory = new DataFileFactory(storage, directory, layout);
+        rowWriter = new IcebergWriter(storage, filePrefix, layout, memoryLimitBytes / 4 * 3);
+        factory = new DataFileFactory(storage, filePrefix, layout);
         pendingFiles = new PendingFiles(memoryLimitBytes / 8);
         positionLimitBytes = memoryLimitBytes / 8;
         dataColumns =

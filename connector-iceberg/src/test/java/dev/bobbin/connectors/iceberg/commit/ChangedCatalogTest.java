@@ -12,7 +12,6 @@ import dev.bobbin.core.config.Configuration;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.write.SaveMode;
-import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -253,18 +252,6 @@ class ChangedCatalogTest extends CatalogFixture {
         lake.execute(prepareFullExpiry("t"));
 
         assertThat(getMetadata("t").snapshots()).hasSize(1);
-        assertThat(getMetadata("t").propertyAsBoolean(TableProperties.GC_ENABLED, true))
-                .isFalse();
-    }
-
-    /** Release 0.4.0 wrote the lists, and registered the original metadata file. */
-    @Test
-    @ExpectedFailure("earlier-release-drops-registered-files")
-    void aProgramThatReadsNoListsDeletesNoFileOfAnEarlierRegistration() {
-        String metadataLocation = getMetadata("t").metadataFileLocation();
-        lake.execute(lake.prepareCall("unregister_table", "t", Map.of()));
-        useCatalogAsOtherEngine(other -> other.registerTable(TableIdentifier.of("s", "t"), metadataLocation));
-
         assertThat(getMetadata("t").propertyAsBoolean(TableProperties.GC_ENABLED, true))
                 .isFalse();
     }

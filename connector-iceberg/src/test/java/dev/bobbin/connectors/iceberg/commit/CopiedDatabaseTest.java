@@ -2,27 +2,37 @@ package dev.bobbin.connectors.iceberg.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
+import com.google.common.reflect.Reflection;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
+import dev.bobbin.connectors.iceberg.deletion.RetentionClock;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.filesystem.FileStorage;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.write.SaveMode;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.jdbc.JdbcCatalog;
@@ -226,20 +236,101 @@ class CopiedDatabaseTest extends CatalogFixture {
 
     /** The copy's own entries are all newer than the original's receipt, as they are after the deletion of old entries. */
     @Test
-    @ExpectedFailure("pruned-ledger-stops-garbage")
     void aCopyOfAnEmptyLedgerKeepsTheOriginalsFiles() throws Exception {
+        Path database = root.resolve("catalog.db");
+        executeUpdate("DELETE FROM bobbin_commits");
+        IcebergConnector.removeReceipts(Lakehouse.toConfiguration(properties), "lake");
+        byte[] copy = Files.readAllBytes(database);
         first.createSchema("later");
-        try (Connection connection = DriverManager.getConnection(properties.get("uri"));
-                Statement statement = connection.createStatement()) {
-            statement.executeUpdate("DELETE FROM bobbin_commits");
-            statement.executeUpdate("DELETE FROM iceberg_namespace_properties WHERE namespace = 'later'");
-            first.commit(first.prepareDrop("t"), Lakehouse.LEADER);
-            statement.executeUpdate("UPDATE bobbin_commits SET committed_at = datetime('now', '+1 day')");
+        Files.write(database, copy);
+        second.commit(second.prepareDrop("t"), Lakehouse.LEADER);
+        executeUpdate("UPDATE bobbin_commits SET committed_at = datetime('now', '+1 day')");
+
+        second.collectGarbage();
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+    }
+
+    /** A clone of a machine's memory has the cluster's token and the database's ID. The original commits nothing after the cloning. */
+    @Test
+    void theOriginalStopsACloneThatHasItsIdentity() throws IOException {
+        Path database = root.resolve("catalog.db");
+        byte[] original = Files.readAllBytes(database);
+        commitAndCleanUp(second.prepareDrop("t"));
+        byte[] clone = Files.readAllBytes(database);
+
+        Files.write(database, original);
+        properties.put("garbage-retention", "7d");
+        Lakehouse.connect(properties).collectGarbage();
+        Files.write(database, clone);
+        second.collectGarbage();
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+        assertThat(second.listGarbage()).singleElement().asString().contains("lacks a commit");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theRemovalOfOldLedgerRowsIsNoDivergence(boolean commitsAfterwards) throws Exception {
+        commitAndCleanUp(first.prepareDrop("t"));
+        executeUpdate("DELETE FROM bobbin_commits");
+        if (commitsAfterwards) {
+            first.createSchema("later");
         }
 
         first.collectGarbage();
 
-        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).hasSize(4);
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    /** The other cluster removes the listed receipt and its row, whose ledger entry an operator has deleted. */
+    @Test
+    void aReceiptThatIsReplacedAfterItsListingIsNoDivergence() throws Exception {
+        commitAndCleanUp(first.prepareDrop("t"));
+        executeUpdate("DELETE FROM bobbin_commits");
+        AtomicBoolean isReplaced = new AtomicBoolean();
+        FileStorage storage = Reflection.newProxy(FileStorage.class, (_, method, arguments) -> {
+            Object result = invokeLocalStorage(method, arguments);
+            if (method.getName().equals("listAllFiles")
+                    && arguments[0].toString().contains("/.receipts/")
+                    && !isReplaced.getAndSet(true)) {
+                commitAndCleanUp(prepareView("v", "SELECT 1", SaveMode.FAIL));
+            }
+            return result;
+        });
+
+        connectWith(storage, new RetentionClock(InstantSource.system(), Ticker.systemTicker(), Duration.ZERO), () -> {})
+                .collectGarbage();
+
+        assertThat(isReplaced).isTrue();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @Test
+    void receiptsThatCannotBeDeletedStopNoCollector() throws Exception {
+        Lakehouse writer =
+                connectWithFailures("deleteFiles.*/\\.receipts/.*", "delete", new AccessDeniedException("file"));
+        writer.createSchema("a");
+        writer.createSchema("b");
+        executeUpdate("DELETE FROM bobbin_commits");
+
+        first.execute(first.prepareDrop("t"));
+
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+        assertThat(new LocalStorage().listAllFiles(warehouse + "/.bobbin-garbage/.receipts"))
+                .hasSize(1);
+    }
+
+    private void commitAndCleanUp(Write write) {
+        second.commit(write, Lakehouse.LEADER);
+        second.catalog().cleanUp(write.handle(), List.of(), true);
+    }
+
+    private void executeUpdate(String sql) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(properties.get("uri"));
+                Statement statement = connection.createStatement()) {
+            statement.executeUpdate(sql);
+        }
     }
 
     /** The clone even has the original's cluster identity. */

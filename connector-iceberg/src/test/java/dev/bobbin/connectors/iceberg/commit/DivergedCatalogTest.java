@@ -1,10 +1,8 @@
 package dev.bobbin.connectors.iceberg.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.bobbin.connectors.iceberg.Lakehouse;
-import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
@@ -12,10 +10,6 @@ import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +32,7 @@ class DivergedCatalogTest extends CatalogFixture {
     @BeforeEach
     void copyDatabase() throws IOException {
         files = Lakehouse.listFiles(warehouse, ".parquet");
+        assertThat(files).hasSize(4);
         first.execute(first.prepareCreate("u", DEFINITION, SaveMode.FAIL, createRows(0, 1)));
         database = root.resolve("catalog.db");
         copy = Files.readAllBytes(database);
@@ -72,42 +67,17 @@ class DivergedCatalogTest extends CatalogFixture {
         assertThat(files).noneMatch(Files::exists);
     }
 
-    /** A clone of a machine's memory has the cluster's token and the database's ID. The original commits nothing after the cloning. */
-    @Test
-    void theOriginalStopsACloneThatHasItsIdentity() throws IOException {
-        assumeTrue(server == null, "A REST catalog has no ledger");
-        Write drop = second.prepareDrop("t");
-        second.commit(drop, Lakehouse.LEADER);
-        second.catalog().cleanUp(drop.handle(), List.of(), true);
-        byte[] clone = Files.readAllBytes(database);
-
-        Files.write(database, copy);
-        properties.put("garbage-retention", "7d");
-        Lakehouse.connect(properties).collectGarbage();
-        Files.write(database, clone);
-        second.collectGarbage();
-
-        assertThat(files).allMatch(Files::exists);
-    }
-
+    /** The collector removes the receipts of a name without a table. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void theRemovalOfOldLedgerRowsIsNoDivergence(boolean commitsAfterwards) throws SQLException {
-        assumeTrue(server == null, "A REST catalog has no ledger");
-        Write drop = first.prepareDrop("t");
-        first.commit(drop, Lakehouse.LEADER);
-        first.catalog().cleanUp(drop.handle(), List.of(), true);
-        try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + database);
-                Statement statement = connection.createStatement()) {
-            statement.executeUpdate("DELETE FROM bobbin_commits");
-            if (commitsAfterwards) {
-                statement.executeUpdate("INSERT INTO bobbin_commits VALUES ('later', '{}', datetime('now', '+1 day'))");
-            }
-        }
+    void aCopyThatDropsOrRenamesTheTableWithTheMissingCommitDeletesNothing(boolean drops) throws IOException {
+        first.execute(first.prepareInsert("u", createRows(1, 2)));
+        Files.write(database, copy);
 
-        first.collectGarbage();
+        second.execute(drops ? second.prepareDrop("u") : second.prepareRename("u", "v"));
+        second.execute(second.prepareDrop("t"));
 
-        assertThat(files).noneMatch(Files::exists);
+        assertThat(files).allMatch(Files::exists);
     }
 
     @Test

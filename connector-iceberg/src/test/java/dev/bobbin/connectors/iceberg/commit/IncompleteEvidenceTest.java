@@ -18,6 +18,7 @@ import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.registry.Catalogs;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.SaveMode;
+import dev.bobbin.spi.write.WritePlan;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -211,12 +212,17 @@ class IncompleteEvidenceTest extends CatalogFixture {
     }
 
     @Test
-    void aPurgeReportsThatItMayNotLookForOpenWrites() {
-        assertThat(connectWithFailures("listAllFiles.*/data]", "list", new AccessDeniedException("directory"))
-                        .purgeGarbage("t"))
-                .singleElement()
-                .asString()
-                .contains("uncommitted writes may stay");
+    void aPurgeThatMayNotLookForOpenWritesFailsUntilItIsConfirmed() throws IOException {
+        Lakehouse restricted =
+                connectWithFailures("listAllFiles.*/data]", "list", new AccessDeniedException("directory"));
+        Path confirmation = warehouse.resolve(".bobbin-garbage/.confirmed/denied-listings");
+
+        assertRejected(() -> restricted.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        assertThatThrownBy(() -> restricted.purgeGarbage("t")).hasMessageContaining(confirmation.toString());
+        MoreFiles.createParentDirectories(confirmation);
+        Files.createFile(confirmation);
+
+        assertThat(restricted.purgeGarbage("t")).singleElement().asString().contains("uncommitted writes may stay");
     }
 
     @Test
@@ -343,6 +349,35 @@ class IncompleteEvidenceTest extends CatalogFixture {
 
         assertThat(first.purgeGarbage("t")).isEmpty();
         assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anErasureFailsIfAnEarlierWriteCreatesItsFirstFileAfterIt(boolean drops) throws IOException {
+        Path location = warehouse.resolve("s/named");
+        first.execute(first.prepareCreate(
+                "u",
+                Lakehouse.defineTable(DEFINITION.columns(), null, List.of(), List.of(), null, location.toString()),
+                SaveMode.FAIL,
+                createRows(0, 1)));
+        WritePlan plan = first.catalog().beginInsert(Lakehouse.createKey(), "s", "u", null);
+        if (drops) {
+            first.commit(first.prepareDrop("u"), LEADER);
+        } else {
+            first.execute(first.prepareDelete("u", Expression.TRUE));
+            first.execute(prepareFullExpiry("u"));
+        }
+        Write insert = first.writeRows(plan, createRows(0, 1));
+        for (Path file :
+                Lakehouse.listFiles(location.resolve("data/" + insert.handle().idempotencyKey()), "")) {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(10)));
+        }
+
+        assertRejected(() -> first.purgeGarbage("u"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        first.catalog().cleanUp(insert.handle(), List.of(), false);
+
+        assertThat(first.purgeGarbage("u")).isEmpty();
+        assertThat(Lakehouse.listFiles(location, ".parquet")).isEmpty();
     }
 
     @Test

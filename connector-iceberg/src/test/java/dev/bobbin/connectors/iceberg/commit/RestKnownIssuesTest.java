@@ -105,6 +105,16 @@ class RestKnownIssuesTest extends CatalogFixture {
     }
 
     @Test
+    @ExpectedFailure("earlier-release-drops-registered-files")
+    void marksATableThatTheFourthReleaseHasRegistered() throws IOException {
+        var _ = EarlierRegistrationTest.writeEarlierList(this);
+
+        Lakehouse.connect(properties).collectGarbage();
+
+        assertThat(EarlierRegistrationTest.allowsDeletion(this, "t")).isFalse();
+    }
+
+    @Test
     @ExpectedFailure("rest-commit-markers-stay")
     void cleanUpDeletesTheCommitMarkers() throws IOException {
         assertThat(Lakehouse.listFiles(warehouse, ".commit")).isEmpty();

@@ -360,7 +360,7 @@ class IcebergWriterTest {
     private static List<byte[]> writeBatches(
             WritePlan plan, FileLayout layout, long memoryLimitBytes, List<List<Value>> rows) {
         TableWriter writer =
-                new IcebergWriter(new LocalStorage(), getChange(plan).directory(), layout, memoryLimitBytes);
+                new IcebergWriter(new LocalStorage(), getChange(plan).getFilePrefix(), layout, memoryLimitBytes);
         boolean encoded = false;
         for (List<List<Value>> part : Lists.partition(rows, 1000)) {
             Batch batch = Lakehouse.toBatch(plan.columns(), encoded ? part.reversed() : part);
