@@ -313,6 +313,8 @@ public final class Database implements AutoCloseable {
         try {
             if (isEmbedded(url)) {
                 StoreReplica.installTriggers(connection);
+            } else {
+                checkNotRestoring(connection);
             }
             try (PreparedStatement statement = connection.prepareStatement(sql)) {
                 return action.apply(statement);
@@ -323,6 +325,16 @@ public final class Database implements AutoCloseable {
                 pool.evictConnection(connection);
             }
             throw e;
+        }
+    }
+
+    /** {@code pg_restore} creates the indexes last. Until then the tables are incomplete, and a missing row must decide nothing. */
+    private static void checkNotRestoring(Connection connection) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement("SELECT to_regclass('queued_query_outcome')");
+                ResultSet row = statement.executeQuery()) {
+            if (!row.next() || row.getString(1) == null) {
+                throw new SQLException("The index queued_query_outcome is missing, as during a pg_restore");
+            }
         }
     }
 

@@ -69,6 +69,30 @@ class SharedPostgresStoreIT {
         }
     }
 
+    /** {@code pg_restore} creates the tables, fills them one after another, and then creates the indexes. */
+    @Test
+    void aWaitingStatementOutlastsARestoreUnderItsGateway(@TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory);
+                ScriptedDeployment deployment = new ScriptedDeployment(directory, 1, Map.of());
+                Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            deployment.properties.put("gateway.store.url", postgres.getUrl());
+            RawClient client = deployment.startReadyGateway("first");
+            client.sendForJson("PUT", "/api/v1/clusters/c1/drain", "");
+            JsonNode queued = client.post("pages 1");
+            statement.execute("DROP INDEX queued_query_outcome");
+            JsonNode waiting = client.poll(queued);
+            statement.execute("CREATE TABLE backup AS TABLE queued_query; DELETE FROM queued_query");
+
+            JsonNode held = client.poll(client.poll(waiting));
+            statement.execute("INSERT INTO queued_query OVERRIDING SYSTEM VALUE TABLE backup");
+            statement.execute("CREATE INDEX queued_query_outcome ON queued_query (outcome_millis)");
+            client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
+
+            assertThat(client.readLastPage(held).required("data")).hasSize(100);
+        }
+    }
+
     /** A poll begins the commit of a write. A lock delays the new gateway's first read of the unconfirmed cancels. */
     @Test
     void aNewGatewayRelaysNoPollOfAWriteBeforeItsStoredCancellation(@TempDir Path directory) throws Exception {
