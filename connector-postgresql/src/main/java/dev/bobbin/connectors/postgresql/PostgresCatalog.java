@@ -38,14 +38,17 @@ record PostgresCatalog(String name, PostgresDatabase database, PostgresTypes typ
     @Override
     public Optional<Table> findTable(Session session, String schema, String table) {
         return queryMetadata(metadata -> {
-            Optional<PostgresRelation> found =
-                    metadata.findTable(schema, table).map(PostgresMetadata.Description::relation);
+            Optional<PostgresMetadata.Description> found = metadata.findTable(schema, table);
             return found.isEmpty()
                     ? Optional.empty()
                     : Optional.of(new PostgresTable(
                             this,
-                            new TableHandle(name, schema, table, RecordCodec.encode(found.get())),
-                            metadata.listAncestors(found.get().sqlName())));
+                            new TableHandle(
+                                    name,
+                                    schema,
+                                    table,
+                                    RecordCodec.encode(found.get().relation())),
+                            metadata.listAncestors(found.get())));
         });
     }
 

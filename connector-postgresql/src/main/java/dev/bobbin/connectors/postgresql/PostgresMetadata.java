@@ -31,9 +31,15 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
             SELECT nspname FROM pg_catalog.pg_namespace
             WHERE nspname !~ '^(pg_|information_schema$)' AND has_schema_privilege(oid, 'USAGE')""";
 
+    /** The privilege is null for a table that was dropped after the snapshot, and may have been replaced. */
     private static final String TABLES = """
             SELECT relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-            WHERE nspname = ? AND relkind IN ('r', 'p', 'v', 'm', 'f') AND has_any_column_privilege(c.oid, 'SELECT')""";
+            WHERE nspname = ? AND relkind IN ('r', 'p', 'v', 'm', 'f') AND has_any_column_privilege(c.oid, 'SELECT') IS NOT FALSE""";
+
+    private static final String SNAPSHOT_ID = """
+            SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname = ? AND relname = ?""";
+
+    private static final String SERIALIZATION_FAILURE_STATE = "40001";
 
     /** The function of a view may read any foreign table, since the catalog has no dependencies of its body. */
     private static final String RELATION = """
@@ -52,11 +58,11 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                         SELECT FROM pg_catalog.pg_rewrite r JOIN pg_catalog.pg_depend ON classid = 'pg_catalog.pg_rewrite'::regclass AND objid = r.oid
                         WHERE ev_class = id AND refclassid = 'pg_catalog.pg_proc'::regclass)),
                 relkind = 'v' OR EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE attrelid = c.oid AND attgenerated = 'v')
-            FROM pg_catalog.pg_class c WHERE oid = ?::regclass""";
+            FROM pg_catalog.pg_class c WHERE oid = ?::oid""";
 
     private static final String ANCESTORS = """
             WITH RECURSIVE ancestors(id) AS (
-                SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = ?::regclass
+                SELECT inhparent FROM pg_catalog.pg_inherits WHERE inhrelid = ?::oid
                 UNION SELECT inhparent FROM pg_catalog.pg_inherits JOIN ancestors ON inhrelid = id)
             SELECT nspname, relname FROM ancestors JOIN pg_catalog.pg_class c ON c.oid = id JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace""";
 
@@ -69,7 +75,7 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
             JOIN pg_catalog.pg_type declared ON declared.oid = atttypid
             JOIN pg_catalog.pg_type base ON base.oid = coalesce(nullif(declared.typbasetype, 0), atttypid)
             LEFT JOIN pg_catalog.pg_collation c ON c.oid = attcollation
-            WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped AND has_column_privilege(attrelid, attnum, 'SELECT') ORDER BY attnum""";
+            WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped AND has_column_privilege(attrelid, attnum, 'SELECT') ORDER BY attnum""";
 
     /** A negative n_distinct is a fraction of the rows. */
     private static final String STATISTICS = """
@@ -81,7 +87,8 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
     static final String LOCK_TIMEOUT_STATE = "55P03";
     private static final long LOCKED_TABLE_ROW_COUNT = 1_000_000;
 
-    record Description(PostgresRelation relation, TableDefinition definition) {}
+    /** @param id the relation's OID */
+    record Description(String id, PostgresRelation relation, TableDefinition definition) {}
 
     private record Attribute(PostgresColumn column, ColumnDefinition definition) {}
 
@@ -104,13 +111,33 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
             return Optional.empty();
         }
         Optional<String> storedTable = findName(table, TABLES, storedSchema.get());
-        return storedTable.isEmpty()
-                ? Optional.empty()
-                : Optional.of(describeTable(quoteName(storedSchema.get()) + "." + quoteName(storedTable.get())));
+        if (storedTable.isEmpty()) {
+            return Optional.empty();
+        }
+        // A cast of a name to regclass uses the current catalog, whose relation may lack rows in the snapshot.
+        String id = queryRows(SNAPSHOT_ID, row -> row.getString(1), storedSchema.get(), storedTable.get())
+                .getFirst();
+        String sqlName = quoteName(storedSchema.get()) + "." + quoteName(storedTable.get());
+        Description description = describeTable(id, sqlName);
+        if (!id.equals(getCurrentId(sqlName))) {
+            throw new SQLException(
+                    sqlName + " was replaced while its definition was read", SERIALIZATION_FAILURE_STATE);
+        }
+        return Optional.of(description);
+    }
+
+    /** Returns 0 if no relation has the name. */
+    private String getCurrentId(String sqlName) throws SQLException {
+        return queryRows("SELECT coalesce(to_regclass(?)::oid, 0::oid)", row -> row.getString(1), sqlName)
+                .getFirst();
     }
 
     Description describeTable(String sqlName) throws SQLException {
-        List<Attribute> attributes = queryRows(COLUMNS, this::readAttribute, sqlName).stream()
+        return describeTable(getCurrentId(sqlName), sqlName);
+    }
+
+    private Description describeTable(String id, String sqlName) throws SQLException {
+        List<Attribute> attributes = queryRows(COLUMNS, this::readAttribute, id).stream()
                 .flatMap(Optional::stream)
                 .toList();
         if (attributes.stream()
@@ -123,6 +150,7 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
         return queryRows(
                         RELATION,
                         row -> new Description(
+                                id,
                                 new PostgresRelation(
                                         sqlName,
                                         row.getBoolean(1),
@@ -138,20 +166,20 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
                                                 .toList(),
                                         row.getString(3),
                                         Collections.emptySortedMap())),
-                        sqlName)
+                        id)
                 .stream()
                 .findFirst()
                 .orElseThrow(() -> new BobbinException(
                         StandardErrorCode.TABLE_NOT_FOUND, "Table %s was dropped".formatted(sqlName)));
     }
 
-    List<Table.Ancestor> listAncestors(String sqlName) throws SQLException {
+    List<Table.Ancestor> listAncestors(Description table) throws SQLException {
         return queryRows(
                 ANCESTORS,
                 row -> new Table.Ancestor(
                         row.getString(1).toLowerCase(Locale.ROOT),
                         row.getString(2).toLowerCase(Locale.ROOT)),
-                sqlName);
+                table.id());
     }
 
     private Optional<Attribute> readAttribute(ResultSet row) throws SQLException {

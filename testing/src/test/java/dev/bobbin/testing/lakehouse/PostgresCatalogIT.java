@@ -849,6 +849,26 @@ class PostgresCatalogIT {
         assertThat(probeRules(rule, "TABLE pay_view")).isEqualTo(rows);
     }
 
+    /** Planning waits for the comments, which it reads before the ancestors: those of the columns, or without one that of the table. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "n int"})
+    void aChildThatIsReplacedDuringPlanningKeepsItsAncestors(String columns) throws Exception {
+        String createChild = "CREATE TABLE bonus_1 () INHERITS (bonus)";
+        executeInPostgres(
+                "DROP TABLE IF EXISTS bonus CASCADE; CREATE TABLE bonus (%s); %s".formatted(columns, createChild));
+        Catalog catalog = loadCatalogs(Map.of()).getCatalog("pg");
+        try (Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN; LOCK TABLE pg_catalog.pg_description; DROP TABLE bonus_1; " + createChild);
+            CompletableFuture<Table> table =
+                    SplitListing.loadInBackground(() -> Scans.getTable(catalog, "public", "bonus_1"));
+            ProcessCluster.waitUntil(
+                    "planning waits", () -> executeInPostgres("SELECT FROM pg_locks WHERE NOT granted"));
+            statement.execute("COMMIT");
+            assertThat(table.join().listAncestors()).containsExactly(new Table.Ancestor("public", "bonus"));
+        }
+    }
+
     /** Returns the rows or the error of {@code sql} under the row filter {@code rule}. The dates of bob and eve are unreadable. */
     private static String probeContracts(String rule, String sql) throws IOException {
         executeInPostgres("""
