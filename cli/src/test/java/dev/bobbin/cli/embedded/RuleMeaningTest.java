@@ -228,6 +228,57 @@ class RuleMeaningTest {
                 .hasMessageContaining("cannot be applied");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT coalesce(lag(signed) OVER (ORDER BY signed), signed) x FROM contracts JOIN blocked ON code = region",
+                "SELECT coalesce(lag(code) OVER (ORDER BY signed), code) x FROM contracts JOIN blocked ON code = region",
+                "WITH w AS (SELECT signed, lead(signed) OVER (ORDER BY signed) later FROM contracts JOIN blocked ON code = region) SELECT coalesce(later, signed) x FROM w",
+                "SELECT coalesce(max(region) FILTER (WHERE code > 'A'), min(region)) x FROM contracts JOIN blocked ON code = region",
+                "SELECT * FROM (SELECT * FROM contracts JOIN blocked ON code = region ORDER BY signed LIMIT 10) WHERE code <> 'US' AND year(signed) > 2000",
+                "SELECT * FROM (SELECT * FROM contracts JOIN blocked ON code = region ORDER BY signed LIMIT 1) WHERE code <> 'US'",
+                "SELECT count(*) x FROM (SELECT * FROM contracts JOIN blocked ON code = region ORDER BY signed LIMIT 10) WHERE code <> 'US'",
+                "SELECT signed FROM contracts JOIN (SELECT code FROM blocked ORDER BY code LIMIT 10) ON code = region WHERE code <> 'US'",
+                "SELECT signed, n FROM contracts LEFT JOIN (SELECT code, row_number() OVER (PARTITION BY code) n FROM blocked) ON code = region AND n = 1",
+                "SELECT signed FROM contracts JOIN (SELECT code FROM (SELECT code, row_number() OVER (PARTITION BY code) n FROM blocked) WHERE n = 1) ON code = region",
+                "SELECT IF(code IS NULL, NULL, signed) x FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT IF(NOT EXISTS (SELECT 1 FROM blocked), '***', region) x FROM contracts",
+                "SELECT IF(count(code) < 5, NULL, max(signed)) x FROM contracts JOIN blocked ON code = region",
+                "SELECT IF(avg(length(code)) = 0, NULL, sum(year(signed)) / avg(length(code))) x FROM contracts JOIN blocked ON code = region"
+            })
+    void viewThatExcludesNothingByAFilteredTableIsApplied(String query) {
+        assertThatCode(() -> readRows(NO_RULE, createViewOf(query), ANN)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT coalesce(lag(code) OVER (ORDER BY signed), region) x FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT coalesce(max(code), max(region)) x FROM contracts LEFT JOIN blocked ON code = region GROUP BY signed",
+                "SELECT coalesce(code, region) x FROM (SELECT * FROM contracts LEFT JOIN blocked ON code = region ORDER BY signed LIMIT 9)",
+                "SELECT IF(max(code) = 'EU', NULL, sum(year(signed))) x FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT IF(count(code) > 0, NULL, max(signed)) x FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT IF(count(code) = 0, max(signed)) x FROM contracts LEFT JOIN blocked ON code = region",
+                "SELECT IF(EXISTS (SELECT 1 FROM blocked), NULL, (SELECT max(region) FROM contracts)) x",
+                "SELECT IF(code IS NOT NULL, NULL, name) x FROM contracts JOIN areas ON area = region LEFT JOIN blocked ON code = region",
+                "SELECT * FROM (SELECT * FROM contracts LEFT JOIN blocked ON code = region ORDER BY signed LIMIT 9) WHERE code IS NULL",
+                "SELECT signed FROM contracts, (SELECT code FROM blocked ORDER BY length(code) LIMIT 1) WHERE code = 'ok'",
+                "SELECT signed FROM contracts, LATERAL (SELECT code FROM blocked WHERE code > region ORDER BY code LIMIT 2) WHERE code = 'ok'",
+                "SELECT signed FROM contracts, (SELECT count(*) n FROM (TABLE blocked ORDER BY code LIMIT 3) WHERE code = 'ok') WHERE n >= 3",
+                "WITH t AS (TABLE blocked ORDER BY code LIMIT 3) SELECT signed FROM contracts JOIN t ON code = region WHERE EXISTS (SELECT 1 FROM t WHERE code = 'ok')",
+                "SELECT signed FROM contracts JOIN (SELECT code FROM (SELECT code, rank() OVER (ORDER BY code) n FROM blocked) WHERE n = 1 AND code = 'ok') ON code = region",
+                "SELECT signed FROM contracts JOIN (SELECT code FROM (SELECT code, rank() OVER (ORDER BY code) n FROM blocked) WHERE n = 1) ON code = region WHERE code = 'ok'",
+                "SELECT signed FROM (SELECT *, rank() OVER (ORDER BY code) n FROM contracts JOIN blocked ON code = region) WHERE n = 1 AND code = 'ok'",
+                "SELECT x FROM (SELECT *, rank() OVER (ORDER BY p) n FROM (SELECT code x, 0 p FROM blocked UNION ALL SELECT region, 1 FROM contracts)) WHERE n = 1",
+                "SELECT signed FROM contracts JOIN (SELECT area FROM areas WHERE area NOT IN (SELECT code FROM blocked)) ON area = region",
+                "SELECT signed FROM contracts JOIN (SELECT coalesce(code, area) x FROM areas LEFT JOIN blocked ON code = area) ON x = region",
+                "SELECT name FROM contracts LEFT JOIN (SELECT * FROM areas WHERE area NOT IN (SELECT code FROM blocked)) ON area = region"
+            })
+    void viewThatCanShowMoreBecauseOfAFilteredTableIsRefused(String query) {
+        assertThatThrownBy(() -> planStatement(NO_RULE, createViewOf(query), ANN))
+                .hasMessageContaining("excludes rows");
+    }
+
     @Test
     void versionOfAViewsTableNeedsTheConfiguredZone() {
         String query = "SELECT region FROM contracts FOR TIMESTAMP AS OF TIMESTAMP '2100-01-01 00:00:00'";

@@ -15,6 +15,7 @@ import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
+import dev.bobbin.planner.logical.Columns;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Finds the conditions of a rule or a view that can show more because another table is filtered or masked for the user, as when they read a
@@ -29,6 +32,7 @@ import java.util.Optional;
  */
 final class ExclusionFinder {
     private static final String DEVIATION = "excludes rows by a table that has a row filter or a mask for the user";
+    private static final Set<String> RANKING_FUNCTIONS = Set.of("row_number", "rank", "dense_rank");
 
     /** How a value differs from the one that a user without rules gets. Each but the first can also become null. */
     private enum Effect {
@@ -71,6 +75,8 @@ final class ExclusionFinder {
 
     private final DefinitionInputs inputs;
     private final Subqueries subqueries;
+    private final ValueLineage lineage;
+    private final RowUses rowUses;
     private final Map<Integer, Effect> effects = new HashMap<>();
     private final IdentityHashMap<Expression, Effect> effectsByCall = new IdentityHashMap<>();
 
@@ -79,14 +85,23 @@ final class ExclusionFinder {
 
     private boolean hasExclusion;
 
-    private ExclusionFinder(DefinitionInputs inputs, Subqueries subqueries) {
+    /** @param rule is true for a view */
+    private ExclusionFinder(AnalyzedNode rows, Expression rule, DefinitionInputs inputs, Subqueries subqueries) {
         this.inputs = inputs;
         this.subqueries = subqueries;
+        lineage = new ValueLineage(
+                walker -> {
+                    walker.visitNode(rows);
+                    walker.visitExpression(rule);
+                },
+                inputs,
+                subqueries);
+        rowUses = new RowUses(new AnalyzedNode.Filter(rows, rule), subqueries);
     }
 
     static void checkRule(
             Expression rule, boolean isFilter, AnalyzedNode source, DefinitionInputs inputs, Subqueries subqueries) {
-        ExclusionFinder finder = new ExclusionFinder(inputs, subqueries);
+        ExclusionFinder finder = new ExclusionFinder(source, rule, inputs, subqueries);
         finder.visitNode(source);
         // The user may read the source, whatever its own conditions are.
         finder.hasExclusion = false;
@@ -99,7 +114,7 @@ final class ExclusionFinder {
     }
 
     static void checkView(AnalyzedNode view, DefinitionInputs inputs, Subqueries subqueries) {
-        ExclusionFinder finder = new ExclusionFinder(inputs, subqueries);
+        ExclusionFinder finder = new ExclusionFinder(view, Expression.TRUE, inputs, subqueries);
         finder.visitNode(view);
         finder.reportExclusion();
     }
@@ -167,7 +182,6 @@ final class ExclusionFinder {
             case AnalyzedNode.Window window -> {
                 boolean lacksRows = visitNode(window.input());
                 for (AnalyzedNode.WindowCall call : window.calls()) {
-
                     boolean isAggregate =
                             FunctionRegistry.getKind(call.name()).equals(Optional.of(FunctionKind.AGGREGATE));
                     effects.put(
@@ -176,6 +190,9 @@ final class ExclusionFinder {
                                     ? findAggregateEffect(call.name(), call.arguments(), lacksRows)
                                     : combineEffects(call.arguments())
                                             .combine(lacksRows ? Effect.CHOSEN : Effect.NONE));
+                }
+                if (lacksRows) {
+                    acceptRankConditions(window);
                 }
                 yield lacksRows;
             }
@@ -199,14 +216,42 @@ final class ExclusionFinder {
             }
             case AnalyzedNode.Sort sort -> {
                 boolean lacksRows = visitNode(sort.input());
-                addEffect(
-                        sort.outputs(),
-                        lacksRows && !sort.keys().isEmpty() && sort.limit() != null ? Effect.CHOSEN : Effect.NONE);
+                addEffect(sort.outputs(), lacksRows && choosesRowsForOthers(sort) ? Effect.CHOSEN : Effect.NONE);
                 yield lacksRows;
             }
             case AnalyzedNode.SecureView view -> visitNode(view.input());
             case AnalyzedNode.EvaluatedOnce once -> visitNode(once.input());
         };
+    }
+
+    /**
+     * Returns whether {@code sort} is a top-N whose values can decide about other rows, as the latest status does. Otherwise a condition
+     * above it tests each row's own values, which are the same for every user.
+     */
+    private boolean choosesRowsForOthers(AnalyzedNode.Sort sort) {
+        Long limit = sort.limit();
+        return !sort.keys().isEmpty()
+                && limit != null
+                && (rowUses.isTest(sort)
+                        || (limit == 1
+                                && (rowUses.isJoined(sort) || !lineage.readsUnrestrictedColumn(sort.outputs()))));
+    }
+
+    /** A condition on a rank among the rows of filtered tables is a top-N of each partition, so it makes their values chosen ones. */
+    private void acceptRankConditions(AnalyzedNode.Window window) {
+        List<ColumnReference> testedRanks = window.calls().stream()
+                .filter(call -> RANKING_FUNCTIONS.contains(call.name()) && lineage.isReadByCondition(call.output()))
+                .map(AnalyzedNode.WindowCall::output)
+                .toList();
+        List<ColumnReference> columns = window.input().outputs();
+        if (!testedRanks.isEmpty() && !rowUses.isTest(window) && !lineage.readsUnrestrictedColumn(columns)) {
+            addEffect(
+                    window.outputs().stream()
+                            .filter(column -> !window.partitionKeys().contains(column))
+                            .toList(),
+                    Effect.CHOSEN);
+            testedRanks.forEach(rank -> effects.put(rank.index(), Effect.LOST));
+        }
     }
 
     private boolean defineSymbols(
@@ -295,10 +340,9 @@ final class ExclusionFinder {
             return combined;
         }
         if (call.name().equals(Operators.COALESCE)) {
-            hasExclusion |= arguments.stream()
+            checkFallbacks(arguments.stream()
                     .dropWhile(argument -> findEffect(argument) == Effect.NONE)
-                    .skip(1)
-                    .anyMatch(this::showsValue);
+                    .toList());
         }
         Effect first = operands.getFirst();
         Effect last = operands.getLast();
@@ -363,6 +407,18 @@ final class ExclusionFinder {
                 && (upper.isMember() || upper == Effect.MAXIMUM || upper == Effect.TOTAL);
     }
 
+    /** Once the first of these arguments of a COALESCE becomes null, the others may show only values of its own column. */
+    private void checkFallbacks(List<Expression> arguments) {
+        Expression first = arguments.getFirst();
+        Predicate<Expression> showsSameColumn = fallback -> removeCasts(first) instanceof ColumnReference column
+                && !Subqueries.containsSubquery(fallback)
+                && subqueries.getReferencedSymbols(fallback).stream()
+                        .allMatch(symbol -> lineage.haveSameOrigin(symbol, column.index()));
+        hasExclusion |= arguments.stream()
+                .skip(1)
+                .anyMatch(fallback -> showsValue(fallback, first) && !showsSameColumn.test(fallback));
+    }
+
     /**
      * Finds a CASE that can show more of an unrestricted value once its condition changes: a later branch may show only a function of
      * the column that the earlier one shows.
@@ -375,15 +431,23 @@ final class ExclusionFinder {
                 && operands.stream().allMatch(Effect::isSafeCondition);
         for (int index = arguments.size() - 3; index >= 0; index -= 2) {
             Effect condition = operands.get(index);
+            Expression test = arguments.get(index);
             Expression result = arguments.get(index + 1);
             if (!condition.isSafeCondition() && condition != Effect.MASKED) {
-                hasExclusion |= showsValue(result) || laterResults.stream().anyMatch(this::showsValue);
+                hasExclusion |= showsValue(result, test)
+                        || (!isAbsenceTest(test)
+                                && laterResults.stream()
+                                        .anyMatch(later -> isUpperBound(test)
+                                                ? showsUnchangedValue(later)
+                                                : showsValue(later, test)));
             } else if (condition != Effect.NONE && !result.equals(Expression.TRUE)) {
                 BitSet shown = isColumn(result) ? subqueries.getReferencedSymbols(result) : new BitSet();
                 hasExclusion |= laterResults.stream()
-                        .anyMatch(later -> showsValue(later)
-                                && !subqueries.getReferencedSymbols(later).equals(shown));
-
+                        .anyMatch(later -> showsValue(later, test)
+                                && (shown.isEmpty()
+                                        || !subqueries
+                                                .getReferencedSymbols(later)
+                                                .equals(shown)));
                 isNarrowed &= laterResults.stream()
                         .allMatch(later ->
                                 removeCasts(later) instanceof Expression.Literal && !later.equals(Expression.TRUE));
@@ -393,7 +457,49 @@ final class ExclusionFinder {
         return isNarrowed;
     }
 
-    private boolean showsValue(Expression result) {
+    /** Returns whether {@code condition} holds for the user whenever it does for a user without rules. */
+    private boolean isAbsenceTest(Expression condition) {
+        if (!(condition instanceof Call call) || call.arguments().size() != 1) {
+            return false;
+        }
+        Expression operand = call.arguments().getFirst();
+        Subquery subquery = subqueries.find(operand);
+        return call.name().equals(Operators.IS_NULL)
+                ? findEffect(operand) == Effect.LOST
+                : call.name().equals(Operators.NOT) && subquery != null && subquery.kind() == Subquery.Kind.EXISTS;
+    }
+
+    /** Returns whether {@code condition} selects the small groups, which have no more rows for the user. */
+    private boolean isUpperBound(Expression condition) {
+        if (!(condition instanceof Call call)
+                || call.arguments().size() != 2
+                || findEffect(call.arguments().getFirst()) != Effect.TOTAL) {
+            return false;
+        }
+        Expression bound = call.arguments().getLast();
+        return switch (call.name()) {
+            case Operators.LESS_THAN, Operators.LESS_THAN_OR_EQUAL -> findEffect(bound) == Effect.NONE;
+            case Operators.EQUAL -> isZero(bound);
+            default -> false;
+        };
+    }
+
+    /**
+     * Returns whether {@code result} shows a value that {@code test} may be meant to hide. That includes an aggregate of an unrestricted
+     * column if {@code test} reads a restricted table, unless it only guards an operand of {@code result}, such as a divisor.
+     */
+    private boolean showsValue(Expression result, Expression test) {
+        if (showsUnchangedValue(result)) {
+            return true;
+        }
+        boolean guardsOperand = !Subqueries.containsSubquery(test)
+                && Columns.containsAll(subqueries.getReferencedSymbols(result), subqueries.getReferencedSymbols(test));
+        return !guardsOperand
+                && lineage.readsUnrestrictedColumn(List.of(result))
+                && lineage.mayReadRestrictedColumn(test);
+    }
+
+    private boolean showsUnchangedValue(Expression result) {
         return subqueries.getReferencedSymbols(result).stream()
                 .anyMatch(index -> effects.getOrDefault(index, Effect.NONE) == Effect.NONE);
     }
