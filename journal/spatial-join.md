@@ -16,7 +16,7 @@ therefore a subclass whose `equals2D` and `getZ` yield, and so does the precisio
 That missed geometries of many parts. With 20,000 vertices, the longest CPU time between two yields was 16 s for the buffer of triangles, 9 s for
 the nearest points of two multipoints, and 3.6 s for an intersection. So coordinate sequences yield too, when they are created and at every
 32nd read. JTS also caught the cancellation of a buffer and retried with less precision, so a cancellation now passes through it as an `Error`.
-Loops that only read fields still do not yield; that would take a changed JTS.
+Loops that only read fields get their yield points by [instrumentation](bugs/geometry-operation-delays-cancel.md).
 
 `IndexedFacetDistance` filled a 2 GB worker's heap for two sets of 10,000 parallel segments, since it queues pairs of nodes. For two circles
 of 1,000 vertices on a busy machine it takes 71 µs, a search for each facet 2,543 µs, and the depth-first search that replaced it 53 µs.

@@ -11,11 +11,11 @@ import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.geospatial.value.Geometries;
 import dev.bobbin.geospatial.value.GeometryErrors;
 import dev.bobbin.geospatial.value.GeometryValue;
+import dev.bobbin.geospatial.value.YieldPoints;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.GeometryCollection;
-import org.locationtech.jts.geom.GeometryFactory;
 import org.locationtech.jts.geom.util.GeometryEditor;
 import org.locationtech.jts.geom.util.LinearComponentExtracter;
 import org.locationtech.jts.geom.util.PointExtracter;
@@ -70,7 +70,7 @@ public final class GeometryTexts {
             throw GeometryErrors.create("Invalid WKT: %s", text);
         }
         try {
-            return new WKTReader().read(text);
+            return new WKTReader(YieldPoints.createPlainFactory()).read(text);
         } catch (ParseException | RuntimeException e) {
             throw GeometryErrors.create("Invalid WKT (%s): %s", e.getMessage(), text);
         }
@@ -114,7 +114,7 @@ public final class GeometryTexts {
             throw GeometryErrors.create("Invalid GeoJSON: a %s is not a geometry", type);
         }
         try {
-            return requireNonNull(new GeoJsonReader(new GeometryFactory()).read(text));
+            return requireNonNull(new GeoJsonReader(YieldPoints.createPlainFactory()).read(text));
         } catch (ParseException | RuntimeException e) {
             throw GeometryErrors.create("Invalid GeoJSON: %s", e.getMessage());
         }
@@ -161,7 +161,7 @@ public final class GeometryTexts {
         }
         Geometry geometry;
         try {
-            geometry = requireNonNull(new KMLReader().read(text));
+            geometry = requireNonNull(new KMLReader(YieldPoints.createPlainFactory()).read(text));
         } catch (ParseException | RuntimeException e) {
             throw GeometryErrors.create("Invalid KML (%s): %s", e.getMessage(), text);
         }

@@ -1,6 +1,7 @@
 package dev.bobbin.geospatial.value;
 
 import dev.bobbin.core.thread.ThreadControl;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateSequence;
@@ -18,11 +19,21 @@ import org.locationtech.jts.geom.impl.CoordinateArraySequenceFactory;
 public final class YieldPoints {
     private static final int VERTICES_PER_YIELD = 128;
     private static final int SEQUENCE_READS_PER_YIELD = 32;
+    private static final int STEPS_PER_YIELD = 64;
 
     /** Is bound during {@link #callCancelably}. */
     private static final ScopedValue<Boolean> WRAPS_CANCELLATION = ScopedValue.newInstance();
 
+    static {
+        JtsInstrumentation.addYieldPoints();
+    }
+
     private YieldPoints() {}
+
+    /** Returns a factory of ordinary coordinate sequences. Unlike its constructor, this call ensures the {@link JtsInstrumentation}. */
+    public static GeometryFactory createPlainFactory() {
+        return new GeometryFactory();
+    }
 
     /** Runs a buffer or an overlay. JTS would catch their cancellation, like any runtime exception, and retry with less precision. */
     public static <T> T callCancelably(Supplier<T> operation) {
@@ -30,6 +41,13 @@ public final class YieldPoints {
             return ScopedValue.where(WRAPS_CANCELLATION, true).call(operation::get);
         } catch (CancellationError e) {
             throw e.cancellation;
+        }
+    }
+
+    /** Is called by the classes of {@link JtsInstrumentation}, whose steps take less time than a yield. */
+    public static void yieldOccasionally() {
+        if (ThreadLocalRandom.current().nextInt(STEPS_PER_YIELD) == 0) {
+            yieldIfNeeded();
         }
     }
 

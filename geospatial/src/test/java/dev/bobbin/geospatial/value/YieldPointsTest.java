@@ -7,18 +7,23 @@ import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.geospatial.measure.DistanceMetric;
 import dev.bobbin.geospatial.operation.Constructions;
 import dev.bobbin.geospatial.operation.Overlays;
-import dev.bobbin.testing.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.locationtech.jts.algorithm.PointLocation;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.Geometry;
 import org.locationtech.jts.geom.LineString;
+import org.locationtech.jts.geom.PrecisionModel;
+import org.locationtech.jts.noding.SegmentStringUtil;
+import org.locationtech.jts.noding.snapround.SnapRoundingNoder;
 import org.locationtech.jts.operation.overlayng.OverlayNG;
+import org.locationtech.jts.simplify.TopologyPreservingSimplifier;
 
 class YieldPointsTest {
     /** The operands cross themselves and each other millions of times, so no operation ends soon unless it is canceled. */
@@ -54,7 +59,6 @@ class YieldPointsTest {
     }
 
     @Test
-    @ExpectedFailure("geometry-operation-delays-cancel")
     void comparisonOfParallelSegmentsYields() {
         LineString[] segments = new LineString[200];
         Arrays.setAll(
@@ -63,6 +67,55 @@ class YieldPointsTest {
                         new Coordinate[] {new Coordinate(x, 0), new Coordinate(x + 999, 999)}));
         Geometry lines = decodeAsValue(Geometries.FACTORY.createMultiLineString(segments));
         assertThat(countYieldsInMethod("intersectChains", lines::isSimple)).isPositive();
+    }
+
+    @Test
+    void locationOfManyPointsYields() {
+        Geometry circle =
+                Geometries.FACTORY.createPoint(new Coordinate(0.5, 0.5)).buffer(1);
+        Coordinate[] points = createRandomLine(1).getGeometry().getCoordinates();
+        assertThat(countYieldsInMethod(
+                        "locatePointInRing",
+                        () -> Arrays.stream(points)
+                                .filter(point -> PointLocation.isInRing(point, circle.getCoordinates()))
+                                .count()))
+                .isPositive();
+    }
+
+    /** The retry of a buffer creates this noder, with a precision model that does not yield. */
+    @Test
+    void snapRoundingYields() {
+        Coordinate[] vertices = new Coordinate[5000];
+        Arrays.setAll(vertices, index -> new Coordinate(10 * index, 10 * (index % 2)));
+        Geometry line = Geometries.FACTORY.createLineString(vertices);
+        assertThat(countYieldsInMethod("snapSegment", () -> {
+                    new SnapRoundingNoder(new PrecisionModel(1))
+                            .computeNodes(SegmentStringUtil.extractNodedSegmentStrings(line));
+                    return line;
+                }))
+                .isPositive();
+    }
+
+    @Test
+    void simplificationYields() {
+        Coordinate[] vertices = new Coordinate[2000];
+        Arrays.setAll(vertices, index -> new Coordinate(index, index * index));
+        Geometry line = Geometries.FACTORY.createLineString(vertices);
+        assertThat(countYieldsInMethod("simplifySection", () -> TopologyPreservingSimplifier.simplify(line, 0)))
+                .isPositive();
+    }
+
+    @Test
+    void assignmentOfHolesYields() {
+        List<Geometry> triangles = IntStream.range(0, 100)
+                .mapToObj(index -> Constructions.createLine(List.of(
+                        new Coordinate(3 * index, 0),
+                        new Coordinate(3 * index + 1, 0),
+                        new Coordinate(3 * index + 999, 999),
+                        new Coordinate(3 * index, 0))))
+                .toList();
+        assertThat(countYieldsInMethod("findEdgeRingContaining", () -> Constructions.polygonizeLines(triangles)))
+                .isPositive();
     }
 
     private static Geometry decodeAsValue(Geometry geometry) {
