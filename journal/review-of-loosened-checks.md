@@ -26,7 +26,7 @@ a check that stayed as it was needed only the first.
 | K114 | Tests of missing mounts | Kept. Each has a successor, and the remainder an expected failure. Compared by names only | |
 | K115 | `CatalogFaultsIT`, locked rows | Restored: both inserts commit after the unlock | As strict |
 | K116 | `CodecTest`, `AccumulatorTest` | Replaced by exact sizes | As strict |
-| | `DistinctPlanTest` | The old query is back, with its rows. It has 4 scans instead of 2, the cost of a deferred error | **Still weaker** in that count |
+| | `DistinctPlanTest` | The old query is back, with its rows and its 2 scans. It had 4, since the generator did not report the bounds of `nation`, within which the key cannot overflow. A table without bounds still gets the second join | The assertions are those of 0.3.0 |
 | | `NodeLifecycleTest`; `ObjectStoreIT` | The default settings are back; kept, since it waits only for a precondition | As strict. The first waits 20 s longer, which is the default reuse time |
 | K117 | Classes that may skip tests | Kept. In each of four classes, every test runs on at least one type of catalog. `DivergedCatalogTest` was added later and not counted | |
 | K118 | The promise check lacked undrops, resumes, exports and faults of the object store | All are added, with pauses of the leader inside commits, and a planted violation of each new rule | The new rules excuse no earlier violation |

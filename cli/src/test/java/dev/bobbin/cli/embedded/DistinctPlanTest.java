@@ -67,7 +67,6 @@ class DistinctPlanTest {
         assertThat(readRows(sql)).containsExactly(List.of(Value.of(0), Value.of(0), Value.NULL));
     }
 
-    /** The key can overflow, so each of the two copies reads the input once more. */
     @ParameterizedTest
     @ValueSource(strings = {"ROLLUP (a, b)", "()"})
     void emptyInputWithAComputedKeyHasOneTotal(String grouping) {
@@ -76,7 +75,7 @@ class DistinctPlanTest {
                         .formatted(INPUT, grouping);
 
         assertThat(readRows(sql)).containsExactly(List.of(Value.of(0), Value.of(0), Value.NULL));
-        assertThat(countScans(sql)).isEqualTo(4);
+        assertThat(countScans(sql)).isEqualTo(2);
     }
 
     @ParameterizedTest

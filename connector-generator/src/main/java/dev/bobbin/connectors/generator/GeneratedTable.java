@@ -9,10 +9,12 @@ import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchBuilder;
 import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.FlatVector;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.core.vector.Vector;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.TableHandle;
 import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.ColumnBounds;
 import dev.bobbin.spi.ColumnStatistics;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -68,6 +71,27 @@ final class GeneratedTable implements Table {
     @Override
     public ColumnStatistics getColumnStatistics(Column column) {
         return getSampledColumn(column).statistics();
+    }
+
+    /** Only a table that is no larger than one block of the sample is generated for its bounds. */
+    @Override
+    public Optional<ColumnBounds> findColumnBounds(Column column) {
+        if (getRowCount() > SAMPLE_BLOCK_ROW_COUNT) {
+            return Optional.empty();
+        }
+        List<Column> columns = List.of(column);
+        BatchBuilder rows = new BatchBuilder(List.of(column.type()), 0);
+        try (BatchSource scan = new FilteringScan(generator.openPart(columns, 0, 1), ScanRequest.ofColumns(columns))) {
+            for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
+                rows.append(batch);
+            }
+        }
+        FlatVector values = rows.build().getColumn(0).flatten();
+        ColumnStatistics statistics =
+                new ColumnSample(column.type(), values, List.of(values.size())).estimateStatistics(values.size());
+        return Value.isNull(statistics.minimum())
+                ? Optional.empty()
+                : Optional.of(new ColumnBounds(statistics.minimum(), statistics.maximum()));
     }
 
     @Override
