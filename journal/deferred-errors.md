@@ -124,8 +124,8 @@ Hashing every such key gave the four left joins 16 scans of the large table, and
 stays a filter if the other keys are estimated to leave few pairs.
 
 Saving the input instead of copying it does not lift the limit of 200 nodes, since a plan repeats a shared relation for each reader.
-Not built: add the other input's representatives to the hash table, under a key that only failing rows have. The larger input would be read
-once in a series of any length, but the table can double.
+Beyond that limit, an inner join [repeats the other input's rows](bugs/long-series-of-failing-keys-is-not-hashed.md) under a key that only failing
+rows have.
 
 ## Wrong guesses and limits
 
@@ -133,8 +133,8 @@ once in a series of any length, but the table can double.
   Counts, ranks, date fields and narrow integers got bounds, so that `rank = rank + 1` still needs no second join.
 - The second scans were blamed for the slow joins. Most of the time was in the unpruned columns.
 - The second evaluation was first the condition itself. The estimator applied its selectivity twice (15,038 rows for 45,114 in TPC-DS 72).
-- Second joins copy both inputs, which is exponential in a series of joins. Beyond 200 added nodes, a failing key beside another becomes
-  a filter, an inner join preserves its failing rows, and the other joins raise their errors at once.
+- Second joins copy both inputs, which is exponential in a series of joins. Beyond 200 added nodes, an inner join tags or preserves
+  its failing rows, and the other joins raise their errors at once.
 - The pairs are still quadratic if later conditions read many distinct values of both inputs.
 - The estimate of an inner join that became a left join is that of the left join.
 - Deferral is no security boundary: `fail`, size limits and time still depend on dropped rows. Rows that a user must not see need a

@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Shows that a row raises an error exactly if nothing drops it. Each query has an expression that equals the column {@code v} in
@@ -141,6 +143,31 @@ class DeferredErrorFuzzTest {
             // The guard leaves no outer row.
             "SELECT count(*) FROM kinds k JOIN orders o ON o.price = k.kind AND o.g = 0 AND o.id < 1 AND GUARD WHERE 0 < (SELECT sum(g) FROM refs r WHERE VALUE = o.id)");
 
+    /** The last sub-query aggregates or sorts for a value that cannot be computed twice. {@code NUMBER_GUARD} stands for it. */
+    private static final List<String> NUMBERED_QUERIES = List.of(
+            "SELECT sum(price) FROM " + NUMBERED + " JOIN orders o ON o.id = VALUE WHERE NUMBER_GUARD",
+            "SELECT sum(price) FROM " + NUMBERED + ", orders o WHERE o.g = r.g AND o.id = VALUE AND NUMBER_GUARD",
+            "SELECT sum(price) FROM " + NUMBERED
+                    + " JOIN orders o ON o.price = r.g AND o.id < VALUE WHERE CONDITION AND NUMBER_GUARD",
+            "SELECT count(*) FROM " + NUMBERED
+                    + " WHERE EXISTS (SELECT 1 FROM orders o WHERE o.id = VALUE) AND NUMBER_GUARD",
+            "SELECT count(*) FROM " + NUMBERED + " WHERE VALUE NOT IN (SELECT g FROM orders) AND NUMBER_GUARD",
+            "SELECT count(*) FROM " + NUMBERED
+                    + " WHERE 9 < (SELECT id FROM orders o WHERE o.price = VALUE) AND NUMBER_GUARD",
+            "SELECT count(*) FROM " + NUMBERED.replace("*,", "*, id outer_id,")
+                    + " WHERE 9 < (SELECT sum(1e0 * VALUE) FROM refs r WHERE r.id = outer_id) AND NUMBER_GUARD",
+            "SELECT count(*) FROM " + NUMBERED
+                    + " WHERE 100 < (SELECT sum(price) FROM orders o WHERE o.id = VALUE) AND NUMBER_GUARD",
+            "SELECT count(*) FROM " + NUMBERED
+                    + " WHERE 10 < (SELECT count(*) FROM orders o WHERE o.id < VALUE AND o.price + 300 > r.number) AND NUMBER_GUARD",
+            "SELECT count(*) FROM " + NUMBERED
+                    + " WHERE 10 < (SELECT max(price + VALUE) FROM orders o WHERE o.id = r.g AND o.price + 300 > r.number) AND NUMBER_GUARD");
+
+    private static final List<String> NUMBER_GUARDS = List.of(
+            "0 < (SELECT count(*) " + KINDS_BY_NUMBER + ")",
+            "EXISTS (SELECT 1 " + KINDS_BY_NUMBER + " GROUP BY k.valid HAVING count(*) > 0)",
+            "0 <= (SELECT k.kind " + KINDS_BY_NUMBER + " ORDER BY 1 LIMIT 1)");
+
     /** {@code ROW} and {@code OUTER} stand for a value of the sub-query's row and of the outer row. */
     private static final List<String> CORRELATED_CONJUNCTS = List.of(
             "(SELECT count(*) FROM (SELECT * FROM orders o WHERE ROW <> 2) o WHERE o.price <> r.id AND ROW >= r.g) > 0",
@@ -193,6 +220,33 @@ class DeferredErrorFuzzTest {
     @MethodSource("listSeeds")
     void everySubqueryOfAClauseCanDropARow(long seed) {
         assertGuardDecides(SUBQUERY_GUARDS, seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void subqueryOfARowNumberCanDropARow(long seed) {
+        String guard = NUMBER_GUARDS.get((int) (seed % NUMBER_GUARDS.size()));
+        assertGuardDecides(
+                NUMBERED_QUERIES.stream()
+                        .map(query -> query.replace("NUMBER_GUARD", guard))
+                        .toList(),
+                seed);
+    }
+
+    /** The later joins have no second join, and hash their failing keys as wildcards. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5})
+    void lastJoinOfALongSeriesCanDropARow(long seed) {
+        String joins = IntStream.range(0, 8)
+                .mapToObj(
+                        " JOIN orders o%1$s ON o%1$s.g = r.g AND o%1$s.id = TRY_CAST(url_decode(r.text) AS bigint)"
+                                ::formatted)
+                .collect(Collectors.joining());
+        assertGuardDecides(
+                List.of("SELECT count(*), sum(r.id + o7.price) FROM (SELECT * FROM refs WHERE id < 40) r"
+                        + joins.replace("orders", "(SELECT * FROM orders WHERE price < 12)")
+                        + " WHERE IF(o7.g < 9, r.kind) IN (SELECT kind FROM kinds k WHERE GUARD)"),
+                seed);
     }
 
     @ParameterizedTest

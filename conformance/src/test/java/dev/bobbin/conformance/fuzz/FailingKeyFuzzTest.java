@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -79,13 +80,58 @@ class FailingKeyFuzzTest {
         List<List<List<Integer>>> tables = Stream.generate(() -> generateTable(random))
                 .limit(random.nextInt(2, 5))
                 .toList();
-        List<Conjunct> conjuncts = generateConjuncts(tables.size(), random);
+        assertOutcome(tables, generateConjuncts(tables.size(), random), UnaryOperator.identity(), "DIVISION_BY_ZERO");
+    }
+
+    /** The outer joins of the first table use up the second joins, so the failing keys of its inner joins are wildcards beside another key. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void joinAfterALongSeriesFailsExactlyIfAFailingCombinationRemains(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<List<List<Integer>>> tables = Stream.generate(() -> generateTable(random))
+                .limit(random.nextInt(2, 4))
+                .toList();
+        List<Conjunct> conjuncts = new ArrayList<>();
+        for (int tableIndex = 1; tableIndex < tables.size(); tableIndex++) {
+            conjuncts.add(new Conjunct(new Operand(tableIndex, 0, false), new Operand(0, tableIndex, false), true));
+            for (int count = random.nextInt(1, 3); count > 0; count--) {
+                conjuncts.add(new Conjunct(
+                        new Operand(tableIndex, random.nextInt(1, COLUMN_COUNT), random.nextBoolean()),
+                        new Operand(0, random.nextInt(COLUMN_COUNT), random.nextBoolean()),
+                        true));
+            }
+        }
+        String series = IntStream.range(0, 6)
+                .mapToObj(
+                        " LEFT JOIN (VALUES (1, '1'), (1, '2')) s%1$s(k, v) ON s%1$s.k = c0 AND url_decode(s%1$s.v) = url_decode(CAST(c1 AS varchar))"
+                                ::formatted)
+                .collect(joining(
+                        "",
+                        "(SELECT t0.* FROM $1",
+                        " WHERE concat_ws('', s0.v, s1.v, s2.v, s3.v, s4.v, s5.v) <> 'x') t0,"));
+        // Unlike a division, an overflow is not expected, so its key is hashed although the tables are small.
+        String quotient =
+                "9223372036854775800 + CASE $1 WHEN 0 THEN 9 WHEN 1 THEN 4 WHEN 2 THEN 2 ELSE 1 END - 9223372036854775800";
+        assertOutcome(
+                tables,
+                conjuncts,
+                sql -> sql.replaceAll(MAX_VALUE + " / (\\S+)", quotient)
+                        .replaceFirst("(\\(VALUES .* t0\\(.*?\\)),", series),
+                "NUMERIC_VALUE_OUT_OF_RANGE");
+    }
+
+    private static void assertOutcome(
+            List<List<List<Integer>>> tables,
+            List<Conjunct> conjuncts,
+            UnaryOperator<String> sqlRewriter,
+            String errorName) {
         String sql = "SELECT count(*) FROM %s WHERE %s"
                 .formatted(
                         IntStream.range(0, tables.size())
                                 .mapToObj(index -> formatTable(tables.get(index), index))
                                 .collect(joining(", ")),
-                        conjuncts.stream().map(Conjunct::toSql).collect(joining(" AND ")));
+                        conjuncts.stream().map(Conjunct::toSql).collect(joining(" AND ")))
+                .transform(sqlRewriter);
 
         List<List<List<Integer>>> combinations = Lists.cartesianProduct(tables).stream()
                 .filter(rows -> conjuncts.stream().allMatch(conjunct -> conjunct.keepsRows(rows)))
@@ -96,7 +142,7 @@ class FailingKeyFuzzTest {
         StatementOutcome outcome = ENGINE.execute(sql);
         assertThat(outcome.toLines(true).getLast())
                 .as("%s %s", sql, outcome.errorMessage())
-                .isEqualTo(expectsError ? "error DIVISION_BY_ZERO" : "[" + combinations.size() + "]");
+                .isEqualTo(expectsError ? "error " + errorName : "[" + combinations.size() + "]");
     }
 
     private static List<List<Integer>> generateTable(SplittableRandom random) {

@@ -32,6 +32,7 @@ final class ExpressionConverter {
     private final SymbolScope scope;
     private final List<LogicalNode> inputs;
     private final Map<Expression, Expression> subqueryValues = new HashMap<>();
+    private boolean precedesSubquery;
 
     ExpressionConverter(NodeConverter nodeConverter, SymbolScope scope, LogicalNode... inputs) {
         this.nodeConverter = nodeConverter;
@@ -46,6 +47,7 @@ final class ExpressionConverter {
 
     /** @param precedesSubquery whether a later conjunct has a sub-query, which can drop the rows for which those of {@code predicate} fail */
     void addFilter(Expression predicate, boolean precedesSubquery) {
+        this.precedesSubquery = precedesSubquery;
         LogicalNode outer = inputs.getFirst();
         List<Expression> conjuncts = Expressions.splitConjuncts(convert(predicate));
         if (precedesSubquery) {
@@ -107,7 +109,7 @@ final class ExpressionConverter {
         int index = findInput(
                 Columns.union(LogicalNodes.getReferencedIds(query.node()), Expressions.getReferencedColumns(operand)));
         LogicalNode outer = inputs.get(index);
-        SubqueryPlanner planner = new SubqueryPlanner(nodeConverter.getAllocator());
+        SubqueryPlanner planner = new SubqueryPlanner(nodeConverter.getAllocator(), precedesSubquery);
         String comparison = subquery.kind().getComparison();
         SubqueryPlanner.Planned planned;
         if (comparison != null) {

@@ -8,6 +8,7 @@ import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ComputeNode;
 import dev.bobbin.planner.logical.DeferredSum;
 import dev.bobbin.planner.logical.EmptyGroupDefaults;
+import dev.bobbin.planner.logical.ExpressionProperties;
 import dev.bobbin.planner.logical.FilterNode;
 import dev.bobbin.planner.logical.JoinKind;
 import dev.bobbin.planner.logical.JoinNode;
@@ -29,8 +30,16 @@ import java.util.List;
 public final class Decorrelator {
     private final ColumnAllocator allocator;
 
+    /** Whether a later sub-query of the clause can drop the rows for which this one fails. */
+    private final boolean precedesSubquery;
+
     public Decorrelator(ColumnAllocator allocator) {
+        this(allocator, false);
+    }
+
+    Decorrelator(ColumnAllocator allocator, boolean precedesSubquery) {
         this.allocator = allocator;
+        this.precedesSubquery = precedesSubquery;
     }
 
     /** Returns each row of {@code outer} with each row that {@code subquery} gives for it. */
@@ -42,7 +51,7 @@ public final class Decorrelator {
             return new JoinNode(JoinKind.INNER, outer, subquery, List.of());
         }
         if (SharedCorrelation.isNeeded(outer, subquery)) {
-            return FailingConjuncts.applyAboveJoin(outer, rows -> {
+            return FailingConjuncts.applyAboveJoin(shareSources(outer, subquery), rows -> {
                 SharedCorrelation shared = new SharedCorrelation(rows, subquery, allocator);
                 return joinLateral(shared.getOuter(), shared.rewrite(subquery));
             });
@@ -59,7 +68,8 @@ public final class Decorrelator {
     /** Rewrites a join of any kind but FULL whose right input reads the columns of its left input. */
     public LogicalNode decorrelate(JoinNode join) {
         if (SharedCorrelation.isNeeded(join.left(), join.right())) {
-            return FailingConjuncts.applyAboveJoin(join.left(), rows -> {
+            LogicalNode outer = shareSources(join.left(), join.right());
+            return FailingConjuncts.applyAboveJoin(outer, rows -> {
                 SharedCorrelation shared = new SharedCorrelation(rows, join.right(), allocator);
                 return decorrelate(join.withSides(shared.getOuter(), shared.rewrite(join.right())));
             });
@@ -68,6 +78,10 @@ public final class Decorrelator {
         CorrelationLifter.Lifted lifted =
                 new CorrelationLifter(allocator, this, join.left(), isExact).lift(join.right());
         if (!DomainBuilder.canBuild(join.left(), lifted.domain().keySet(), isExact)) {
+            LogicalNode shared = shareSources(join.left(), join.right());
+            if (DomainBuilder.canBuild(shared, lifted.domain().keySet(), isExact)) {
+                return decorrelate(join.withSides(shared, join.right()));
+            }
             return FailingConjuncts.applyAboveJoin(
                     join.left(),
                     rows -> !DomainBuilder.canBuild(rows, lifted.domain().keySet(), false)
@@ -87,12 +101,24 @@ public final class Decorrelator {
                 .withConjuncts(Columns.concat(join.conjuncts(), lifted.getJoinConjuncts()));
     }
 
+    /** Returns {@code outer} with {@link SharedSources} if an error of either must wait for a sub-query, and otherwise unchanged. */
+    private LogicalNode shareSources(LogicalNode outer, LogicalNode subquery) {
+        boolean defersOwnErrors = precedesSubquery
+                && LogicalNodes.anyMatch(
+                        subquery, node -> node.getExpressions().stream().anyMatch(ExpressionProperties::canDefer));
+        return defersOwnErrors || SharedSources.hasFailingJoin(outer) ? SharedSources.shareSources(outer) : outer;
+    }
+
     /** Groups by the correlation. An outer row without a group gets the results for no rows, such as a count of 0. */
     private LogicalNode joinGlobalAggregate(LogicalNode outer, AggregateNode aggregate) {
         boolean isExact = DomainBuilder.needsExactDomain(outer, aggregate);
         CorrelationLifter lifter = new CorrelationLifter(allocator, this, outer, isExact);
         CorrelationLifter.Grouped grouped = lifter.group(lifter.lift(aggregate.input()));
         if (!DomainBuilder.canBuild(outer, grouped.lifted().domain().keySet(), isExact)) {
+            LogicalNode shared = shareSources(outer, aggregate);
+            if (DomainBuilder.canBuild(shared, grouped.lifted().domain().keySet(), isExact)) {
+                return joinGlobalAggregate(shared, aggregate);
+            }
             return FailingConjuncts.applyAboveJoin(
                     outer,
                     rows -> !DomainBuilder.canBuild(

@@ -33,6 +33,12 @@ final class FailingConjuncts {
         return FilterNode.create(joiner.apply(failing.acceptFailingRows(outer)), failing.conjuncts);
     }
 
+    static boolean hasFailingJoinCondition(FilterNode filter) {
+        return filter.conjuncts().stream()
+                .anyMatch(conjunct -> ExpressionProperties.canDefer(conjunct)
+                        && readsBothInputsOfJoin(Expressions.getReferencedColumns(conjunct), filter.input()));
+    }
+
     private LogicalNode acceptFailingRows(LogicalNode node) {
         return switch (node) {
             case FilterNode filter -> new FilterNode(acceptFailingRows(filter.input()), extractConjuncts(filter));

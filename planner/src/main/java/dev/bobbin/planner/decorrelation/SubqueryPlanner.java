@@ -46,9 +46,10 @@ public final class SubqueryPlanner {
     private final ColumnAllocator allocator;
     private final Decorrelator decorrelator;
 
-    public SubqueryPlanner(ColumnAllocator allocator) {
+    /** @param precedesSubquery whether a later sub-query of the clause can drop the rows for which this one fails */
+    public SubqueryPlanner(ColumnAllocator allocator, boolean precedesSubquery) {
         this.allocator = allocator;
-        this.decorrelator = new Decorrelator(allocator);
+        this.decorrelator = new Decorrelator(allocator, precedesSubquery);
     }
 
     public Planned planScalar(LogicalNode outer, LogicalRelation subquery) {

@@ -42,7 +42,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 
 /**
  * Defers the errors of one join and passes on those of its inputs.
@@ -119,6 +118,9 @@ final class JoinDeferral {
                     .build();
         }
         chooseKeys();
+        if (keys.size() > 1 && hasWildcardKeys() && keys.stream().anyMatch(this::isUnsafe)) {
+            return joinByWildcardKeys();
+        }
         if (kind != JoinKind.INNER && !canCopyInputs()) {
             left = left.findErrors(listHashedExpressions()).isEmpty()
                     ? left
@@ -173,23 +175,48 @@ final class JoinDeferral {
                 Columns.concat(left.errors(), right.errors()));
     }
 
-    /** Beside another key, an equality that can fail is a key unless the join is already linear or no second join is possible. */
+    /** Beside another key, an equality that can fail is a key unless the join is already linear or cannot find the pairs of its failing rows. */
     private void chooseKeys() {
-        Predicate<Expression> isUnsafe = conjunct -> CallProperties.canRejectValues(conjunct) || isUndefined(conjunct);
         List<Expression> equalities = join.conjuncts().stream()
                 .filter(conjunct -> findKey(conjunct).isPresent())
-                .sorted(Comparator.comparing(CallProperties::needsGuard).thenComparing(isUnsafe::test))
+                .sorted(Comparator.comparing(CallProperties::needsGuard).thenComparing(this::isUnsafe))
                 .toList();
         for (Expression equality : equalities) {
             if (keys.isEmpty()
-                    || !isUnsafe.test(equality)
-                    || (canCopyInputs()
+                    || !isUnsafe(equality)
+                    || ((canCopyInputs() || (hasWildcardKeys() && ExpressionProperties.isMovable(equality)))
                             && !UniqueKeys.hasAtMostOneMatch(join.withConjuncts(keys))
                             && !isCheaperAsFilter(equality))) {
                 keys.add(equality);
             }
         }
         join.conjuncts().stream().filter(conjunct -> !keys.contains(conjunct)).forEach(residual::add);
+    }
+
+    private boolean isUnsafe(Expression conjunct) {
+        return CallProperties.canRejectValues(conjunct) || isUndefined(conjunct);
+    }
+
+    /** The first key must limit the pairs of a failing row, which have no representatives. */
+    private boolean hasWildcardKeys() {
+        return kind == JoinKind.INNER && !canCopyInputs() && !isUnsafe(keys.getFirst());
+    }
+
+    private PendingRows joinByWildcardKeys() {
+        List<Expression> unsafeKeys = keys.stream().filter(this::isUnsafe).toList();
+        keys.removeAll(unsafeKeys);
+        List<Equality> wildcards = new ArrayList<>();
+        for (Expression conjunct : unsafeKeys) {
+            Equality key = findKey(conjunct).orElseThrow();
+            wildcards.add(new Equality(
+                    computeOperand(key.left(), true), computeOperand(key.right(), false), key.nullsEqual()));
+        }
+        JoinNode tagged = new WildcardKeys(wildcards, allocator).joinInputs(left, right);
+        // A pair with one undefined key must still match in the others.
+        return joinInputs(
+                tagged,
+                Columns.concat(keys, tagged.conjuncts()),
+                Columns.concat(Lists.transform(wildcards, Equality::toExpression), residual));
     }
 
     /**

@@ -487,7 +487,6 @@ class GuardedExpressionTest {
     }
 
     @Test
-    @ExpectedFailure("long-series-of-failing-keys-is-not-hashed")
     void eachParsedKeyOfALongSeriesOfInnerJoinsIsHashed() {
         assertThat(explainQuery(IntStream.range(0, 8)
                         .mapToObj(
@@ -495,6 +494,36 @@ class GuardedExpressionTest {
                                         ::formatted)
                         .collect(Collectors.joining("", "SELECT count(*) FROM refs r", ""))))
                 .doesNotContainPattern("HashJoin \\w+ on \\S+ = \\S+ where");
+    }
+
+    @Test
+    void onlyKeyAfterAShortSeriesDoesNotFailForARowThatALaterJoinDrops() {
+        assertValue(createSeriesWithOnlyKey(1), 5);
+    }
+
+    @Test
+    @ExpectedFailure("long-series-of-failing-keys-is-not-hashed")
+    void onlyKeyAfterALongSeriesDoesNotFailForARowThatALaterJoinDrops() {
+        assertValue(createSeriesWithOnlyKey(8), 5);
+    }
+
+    private static String createSeriesWithOnlyKey(int length) {
+        String series = IntStream.range(0, length)
+                .mapToObj(
+                        " LEFT JOIN orders s%1$s ON s%1$s.id %% 2 = r.kind AND url_decode(CAST(s%1$s.id AS varchar)) = r.text"
+                                ::formatted)
+                .collect(Collectors.joining());
+        return """
+                SELECT count(*) FROM refs r%s JOIN orders o ON o.id = CAST(IF(s%s.id < 0, '', r.text) AS bigint)
+                WHERE NOT EXISTS (SELECT 1 FROM kinds k WHERE k.kind = r.kind AND k.kind = 0 AND o.id >= k.kind)""".formatted(series, length - 1);
+    }
+
+    @Test
+    void savedSourceOfASubqueryHasTheConditionsOfItsClause() {
+        assertThat(explainQuery("""
+                SELECT count(*) FROM (SELECT *, row_number() OVER (PARTITION BY kind) n FROM refs) r
+                JOIN orders o ON o.id = CAST(r.text AS bigint)
+                WHERE r.kind = 1 AND 0 < (SELECT count(*) FROM kinds k WHERE k.kind < r.n)""")).containsPattern("Scan memory.default.refs .* where kind\\S* = 1");
     }
 
     @Test
