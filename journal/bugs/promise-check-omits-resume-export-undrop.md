@@ -10,7 +10,7 @@
   checkpoints that a client was told of.
 - **Failed attempts:** With a random delay of the undrop, the purge won 38 of 42 races; with a delay of the purge, it wins 10 of 45. The
   first exports had one file, so their source now has two splits. Without a think time, the leader's heap ended 0.3 MB below the limit
-  after 824 statements, since it still held 681 of them; why they had not expired was not found. The think time in CI bounds their number.
+  after 824 statements, since it still held 681 of them; the probable cause is [fixed](pauses-keep-ended-queries.md). The think time in CI bounds their number.
 - **Fast cores:** The time limit adapts, but a leader checks it only every 500 ms, so by the code a short statement could always escape it.
   After one miss, `fault-injection.hold-file` therefore holds the later stages, if the limit is at most 2 s.
 - **Result:** No violation in six runs with 2,212 statements and 56 faults, on 2 or 3 cores of an overloaded machine. The check has not

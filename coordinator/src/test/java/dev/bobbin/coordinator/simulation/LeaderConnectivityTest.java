@@ -2,9 +2,11 @@ package dev.bobbin.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader hands over when a standby reaches more of the deployment, and only then. */
 class LeaderConnectivityTest {
@@ -50,6 +52,22 @@ class LeaderConnectivityTest {
         cluster.coordinators.forEach(member -> member.isCutFromGateways = member.equals(leader));
         cluster.events.runFor(3500);
         leader.isCutFromGateways = false;
+        assertElectionCount(0);
+    }
+
+    /** Each node reconnects to each coordinator at its own time. The delays cover one interval between the leader's checks. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 400, 800, 1200, 1600})
+    void nodesThatReachAStandbyFirstAfterTheirRestartCauseNoElection(long delayMillis) {
+        for (List<? extends SimulatedProcess> nodes : List.of(cluster.workers, cluster.spoolNodes)) {
+            nodes.forEach(node -> node.crash(true));
+            cluster.events.runFor(10_000 + delayMillis);
+            nodes.forEach(node -> node.blockedTargets.add(leader));
+            nodes.forEach(SimulatedProcess::start);
+            cluster.events.runFor(1000);
+            nodes.forEach(node -> node.blockedTargets.clear());
+            cluster.events.runFor(9000 - delayMillis);
+        }
         assertElectionCount(0);
     }
 

@@ -109,9 +109,13 @@ public final class EndedQueries {
         return !delivery.readerIds().isEmpty() && getIdleMillis(retention) < READ_RESULT_IDLE_MILLIS;
     }
 
-    /** Called when clients could not reach this leader until now. */
-    public void restartTimers() {
-        List.copyOf(retentions.keySet()).forEach(this::restartTimer);
+    /** Excludes a pause of this process from every idle time. Restarting them would let regular pauses keep each query forever. */
+    public void excludePause(long pauseMillis) {
+        retentions.replaceAll((_, retention) -> new Retention(
+                retention.query(),
+                retention.resultBytes(),
+                Math.min(context.getMillis(), retention.lastRequestMillis() + pauseMillis),
+                retention.earlierOutageMillis()));
     }
 
     public void expireQueries() {

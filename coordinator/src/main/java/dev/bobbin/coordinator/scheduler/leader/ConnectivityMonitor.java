@@ -3,6 +3,7 @@ package dev.bobbin.coordinator.scheduler.leader;
 import dev.bobbin.coordinator.scheduler.Connectivity;
 import dev.bobbin.coordinator.scheduler.ReplicatedLog;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
@@ -13,7 +14,8 @@ final class ConnectivityMonitor {
     private final LeaderContext context;
     private final ReplicatedLog log;
     private final Supplier<Connectivity> connectivity;
-    private boolean wasDegraded;
+    /** Whether the last check has found a much better standby. The log's thread sets it. */
+    private AtomicBoolean foundStandby = new AtomicBoolean();
 
     ConnectivityMonitor(LeaderContext context, ReplicatedLog log, Supplier<Connectivity> connectivity) {
         this.context = context;
@@ -21,17 +23,38 @@ final class ConnectivityMonitor {
         this.connectivity = connectivity;
     }
 
-    /** Repeats at each suspicion timeout. Two checks in a row must agree, so that nodes have time to reconnect. */
-    void checkConnectivity() {
+    /** The first leader of a cluster waits for one interval, since the nodes are still starting. */
+    void startChecks() {
+        if (context.getState().getKnownWorkers().isEmpty()) {
+            scheduleCheck();
+        } else {
+            checkConnectivity();
+        }
+    }
+
+    private void scheduleCheck() {
         context.schedule(context.getSettings().suspicionTimeoutMillis(), this::checkConnectivity);
+    }
+
+    /** Repeats at each suspicion timeout. Two checks in a row must find a better standby, since a node that returns may reach that one first. */
+    private void checkConnectivity() {
+        scheduleCheck();
         Connectivity own = connectivity.get();
         boolean degraded = 2 * own.getUsableWorkerCount()
                         <= context.getState().getKnownWorkers().size()
                 || !own.canReadAllObjects()
                 || own.gatewayContact() == Connectivity.GatewayContact.NONE;
-        if (degraded && wasDegraded) {
-            log.handOverIf(peer -> peer.isMuchBetterThan(own));
+        boolean foundBefore = foundStandby.get();
+        AtomicBoolean found = new AtomicBoolean();
+        foundStandby = found;
+        if (degraded) {
+            log.handOverIf(peer -> {
+                if (!peer.isMuchBetterThan(own)) {
+                    return false;
+                }
+                found.set(true);
+                return foundBefore;
+            });
         }
-        wasDegraded = degraded;
     }
 }

@@ -178,7 +178,7 @@ final class Leader {
     }
 
     void monitorConnectivity(Supplier<Connectivity> connectivity) {
-        new ConnectivityMonitor(context, replicatedLog, connectivity).checkConnectivity();
+        new ConnectivityMonitor(context, replicatedLog, connectivity).startChecks();
     }
 
     /** Acts on the entry that this leader had in flight, which has just been applied. */
@@ -233,7 +233,7 @@ final class Leader {
             workerMonitor.restartTimers();
             spool.restartTimers();
             deadlines.restartTimers();
-            endedQueries.restartTimers();
+            endedQueries.excludePause(context.getMillis() - lastTickMillis);
         }
         lastTickMillis = context.getMillis();
         if (!workerMonitor.checkLiveness()) {
