@@ -221,6 +221,22 @@ class MachineChurnTest {
         assertThat(client.failure).isNull();
     }
 
+    @Test
+    void longTaskDoesNotWaitForHoursIfItsLostWorkersAreNotReplaced() {
+        long taskMillis = 3_600_000;
+        options.workerCount = 3;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        cluster.submit(QuerySpec.createChain(1, 1, taskMillis));
+        for (int killCount = 0; killCount < 2; killCount++) {
+            cluster.events.runFor(taskMillis * 3 / 4);
+            cluster.startedAttempts.getLast().worker().crash(true);
+        }
+
+        cluster.events.runFor(125_000);
+
+        assertThat(cluster.startedAttempts).hasSize(3);
+    }
+
     private void assertQueriesSurviveKills(int victimCount, long taskMillis) {
         options.workerCount = 3;
         assertThat(IntStream.range(0, 10).mapToObj(seed -> {

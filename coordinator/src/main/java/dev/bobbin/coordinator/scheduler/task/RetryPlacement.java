@@ -54,7 +54,7 @@ record RetryPlacement(LeaderContext context, WorkerPool workers, RetryRateLimite
 
     /**
      * Makes such a task wait for a worker on which it ends in time, with half of the spare time as a margin, or for one that has far
-     * outlived the lost worker. If workers are replaced in turn, one starts within a lifetime, so the wait ends then.
+     * outlived the lost worker. Without any such worker, the wait ends after {@link #getReplacementTimeoutMillis}.
      */
     private Predicate<RemoteWorker> selectByRemainingLifetime(TaskRun task) {
         long nowMillis = context.getMillis();
@@ -64,8 +64,18 @@ record RetryPlacement(LeaderContext context, WorkerPool workers, RetryRateLimite
                 || nowMillis - losses.lastMillis() >= losses.lastUptimeMillis()) {
             return _ -> true;
         }
-        return worker -> worker.getUptimeMillis(nowMillis) < (losses.lastUptimeMillis() - losses.taskMillis()) / 2
-                || worker.getUptimeMillis(nowMillis) > SIMILAR_UPTIME_FACTOR * losses.lastUptimeMillis();
+        Predicate<RemoteWorker> livesLongEnough =
+                worker -> worker.getUptimeMillis(nowMillis) < (losses.lastUptimeMillis() - losses.taskMillis()) / 2
+                        || worker.getUptimeMillis(nowMillis) > SIMILAR_UPTIME_FACTOR * losses.lastUptimeMillis();
+        return nowMillis - losses.lastMillis() < getReplacementTimeoutMillis(context, losses)
+                        || workers.getActive().stream().anyMatch(livesLongEnough)
+                ? livesLongEnough
+                : _ -> true;
+    }
+
+    /** Returns the time within which a lost worker is replaced, if workers are replaced in turn. */
+    static long getReplacementTimeoutMillis(LeaderContext context, TaskRun.WorkerLosses losses) {
+        return Math.min(losses.lastUptimeMillis(), context.getSettings().unavailableTimeoutMillis());
     }
 
     /** On an idle cluster, no other task has shown which disks are full. The last attempts need half of the median free space. */

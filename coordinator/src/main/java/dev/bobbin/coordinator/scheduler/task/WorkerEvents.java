@@ -181,7 +181,8 @@ final class WorkerEvents implements WorkerListener {
                         attempt.getProgress().elapsedMillis() + attempt.estimateRemainingMillis());
                 task.findWorkerLosses()
                         .filter(RetryPlacement::needsYoungWorker)
-                        .ifPresent(losses -> context.schedule(losses.lastUptimeMillis(), context::requestPass));
+                        .ifPresent(losses -> context.schedule(
+                                RetryPlacement.getReplacementTimeoutMillis(context, losses), context::requestPass));
             }
             task.avoidWorker(worker);
             if (task.getAttempts().size() == 1) {
