@@ -8,6 +8,5 @@
 - **Fix:** The record that adopts a checkpoint also marks the result objects without a readable replica as absent. They are recomputed, or restored if
   a node returns first.
 - **Failed attempts:** None.
-- **Cost:** Such a resume may recompute a task whose node was only late. A query that is not resumed still gets `RESULT_LOST` if both replicas of a
-  page are lost shortly before it finishes.
+- **Cost:** Such a resume may recompute a task whose node was only late. A query that is not resumed has [its own fix](failover-finishes-query-with-lost-pages.md).
 - **Test:** `ResumeQueryTest.lostResultOfACheckpointIsRecomputedRightAfterAFailover`.

@@ -16,6 +16,8 @@ import dev.bobbin.spool.SpoolEndpoint;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A finished query's result keeps two replicas on active nodes. */
 class ResultDurabilityTest {
@@ -33,6 +35,44 @@ class ResultDurabilityTest {
 
         assertThat(cluster.getLeaderStatus().underReplicatedObjectCount()).isEqualTo(1);
         cluster.events.runUntil("the repair", 5000, cluster::isFullyReplicated);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pagesThatAreLostShortlyBeforeTheLastCommitAreRecomputed(boolean leaderStops) {
+        options.spoolNodeCount = 4;
+        options.rackCount = 4;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 40, 400));
+        cluster.events.runUntil("most tasks", 60_000, () -> cluster.getWinners().size() >= 32);
+        List<SpoolEndpoint> replicas = getResult(cluster).replicas();
+        cluster.spoolNodes.stream()
+                .filter(node ->
+                        replicas.stream().anyMatch(replica -> replica.nodeId().equals(node.id)))
+                .forEach(node -> node.crash(true));
+        if (leaderStops) {
+            cluster.log.getLeader().crash(true);
+        }
+
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+        assertThat(client.status.statistics().recomputedTaskCount()).isPositive();
+    }
+
+    @Test
+    void onlyTaskIsRepeatedIfBothOfItsNodesDieBeforeItsCommit() {
+        options.spoolNodeCount = 4;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 100));
+        holdLastCommit(cluster).forEach(holder -> holder.crash(true));
+        cluster.events.runFor(100);
+        cluster.workers.forEach(worker -> worker.blockedTargets.clear());
+
+        cluster.runUntilDone(client);
+
+        assertThat(client.failure).isNull();
+        assertThat(cluster.startedAttempts).hasSize(2);
     }
 
     @Test

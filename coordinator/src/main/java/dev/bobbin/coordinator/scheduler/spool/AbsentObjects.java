@@ -9,7 +9,7 @@ import dev.bobbin.spool.SavedObject;
 /** Starts the recomputation of needed objects without a readable replica, and restores those whose node returns first. */
 final class AbsentObjects {
     /** The time that a node gets to reconnect and list its replicas, after its connection was reset. */
-    private static final long RECONNECTION_MILLIS = 1000;
+    static final long RECONNECTION_MILLIS = 1000;
 
     private final LeaderContext context;
     private final SpoolNodes nodes;
@@ -51,14 +51,18 @@ final class AbsentObjects {
     /** Without two writable nodes nothing can be recomputed. */
     private boolean shouldRecompute(Task task, SavedObject winner) {
         long minAbsenceMillis = task.recomputationFailed() ? getReturnTimeoutMillis(context) : RECONNECTION_MILLIS;
-        return nodes.canWrite()
-                && (readFailures.isUnreadable(winner.attemptId())
-                        || winner.replicas().stream()
-                                .map(nodes::getNode)
-                                .allMatch(node -> isAbsent(node, minAbsenceMillis)));
+        return (nodes.canWrite() && readFailures.isUnreadable(winner.attemptId()))
+                || isAbsent(nodes, winner, minAbsenceMillis);
     }
 
-    private boolean isAbsent(RemoteSpoolNode node, long minAbsenceMillis) {
+    static boolean isAbsent(SpoolNodes nodes, SavedObject object, long minAbsenceMillis) {
+        return nodes.canWrite()
+                && object.replicas().stream()
+                        .map(nodes::getNode)
+                        .allMatch(node -> isAbsent(nodes, node, minAbsenceMillis));
+    }
+
+    private static boolean isAbsent(SpoolNodes nodes, RemoteSpoolNode node, long minAbsenceMillis) {
         return node.isReachable()
                 ? !node.isReadable()
                 : nodes.isAbsentFor(node, minAbsenceMillis) && !nodes.isAwaited(node);

@@ -192,6 +192,11 @@ public final class SpoolManager {
                                 || nodes.isAbsentFor(other, WRITE_RECOVERY_MILLIS));
     }
 
+    /** Returns whether the nodes of {@code object} have been unreadable for so long that its task should run again. */
+    public boolean isAbsent(SavedObject object) {
+        return AbsentObjects.isAbsent(nodes, object, AbsentObjects.RECONNECTION_MILLIS);
+    }
+
     /** Checks soon whether the nodes still hold an object that a reader could not get. */
     public void verifyReplicas(SavedObject winner) {
         winner.replicas()

@@ -49,6 +49,8 @@ final class AttemptTracker {
     /** A shorter wait for the spool is no evidence that the worker's link is slow. */
     private static final long MIN_SLOW_BLOCKED_MILLIS = 1000;
 
+    private static final long REPLICA_CHECK_INTERVAL_MILLIS = 50;
+
     private final LeaderContext context;
     private final TaskRegistry registry;
     private final WorkerPool workers;
@@ -233,17 +235,58 @@ final class AttemptTracker {
                 .toList();
         Lists.partition(newFiles, LogRecord.FilesRead.MAX_FILE_COUNT)
                 .forEach(files -> context.getLog().appendDeferred(new LogRecord.FilesRead(summary, files)));
-        logOutcome(attempt, summary, new TaskCommitted(summary, output), () -> {
-            task.endCommit();
-
-            if (!task.getState().isSaved()) {
-                stepRequest.accept(run);
-            }
-        });
+        boolean deferred = stageComplete && wouldFinishWithUnreadablePage(stage);
+        if (deferred) {
+            deferCommit(attempt, summary, output);
+        } else {
+            logCommit(attempt, summary, output);
+        }
         cancelLosers(task, statistics.elapsedMillis());
-        if (stageComplete) {
+        if (stageComplete && !deferred) {
             onStageComplete(stage);
         }
+    }
+
+    private void logCommit(AttemptRun attempt, AttemptSummary summary, SavedObject output) {
+        TaskRun task = attempt.getTask();
+        logOutcome(attempt, summary, new TaskCommitted(summary, output), () -> {
+            task.endCommit();
+            if (!task.getState().isSaved()) {
+                stepRequest.accept(task.getStage().getQuery());
+            }
+        });
+    }
+
+    /** Called for a complete stage. */
+    private boolean wouldFinishWithUnreadablePage(StageRun stage) {
+        return stage.getQuery().getState().isResultStage(stage.getState())
+                && stage.getExpectedWinners().stream()
+                        .anyMatch(winner ->
+                                winner.partitionCount() > 0 && !spool.getNodes().hasReadableReplica(winner));
+    }
+
+    /** A finished result is never recomputed. So its last commit waits until each object is readable, or one must be computed again. */
+    private void deferCommit(AttemptRun attempt, AttemptSummary summary, SavedObject output) {
+        TaskRun task = attempt.getTask();
+        StageRun stage = task.getStage();
+        task.onOutcomeProposed(attempt.getId());
+        // The stage's earlier commits may be waiting for this one.
+        context.getLog().flush();
+        context.schedule(attempt.getQueryId(), REPLICA_CHECK_INTERVAL_MILLIS, () -> {
+            task.onOutcomeApplied(attempt.getId());
+            boolean stageComplete = !stage.getQuery().hasEnded() && stage.isComplete();
+            if (!stageComplete || !wouldFinishWithUnreadablePage(stage)) {
+                logCommit(attempt, summary, output);
+                if (stageComplete) {
+                    onStageComplete(stage);
+                }
+            } else if (spool.isAbsent(output)) {
+                task.endCommit();
+                logEnd(attempt, AttemptState.CANCELED, summary.statistics(), null);
+            } else {
+                deferCommit(attempt, summary, output);
+            }
+        });
     }
 
     private void cancelLosers(TaskRun task, long winnerMillis) {
