@@ -130,11 +130,15 @@ final class StatusEndpoints {
                         .toList()));
     }
 
-    /** Unlike a kill, this never frees a result, and reports a query that it could not stop. */
+    /** Unlike a kill, this never frees a result, and reports a query that it could not stop. Like one, it frees a checkpoint. */
     HttpReply cancelQuery(HttpCall call) throws InterruptedException {
         QueryId queryId = ServiceCalls.getAuthorizedStatus(service, call).queryId();
         QueryStatus status = ServiceCalls.await(service.cancel(
                 queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Query was canceled by " + getUser(call))));
+        if (status.resumable()) {
+            // A resume that is still queued would otherwise continue the query.
+            return killQuery(call);
+        }
         return status.hasFailedWithoutEffect()
                 ? HttpReply.ofStatus(HttpStatus.NO_CONTENT_204)
                 : HttpReply.ofText(

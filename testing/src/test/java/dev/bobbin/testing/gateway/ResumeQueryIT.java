@@ -123,6 +123,18 @@ class ResumeQueryIT {
         assertThat(cancel.body()).contains("it was resumed as query " + RawClient.getId(resumed));
     }
 
+    /** A resume that is still queued would otherwise run after the cancel was confirmed. */
+    @Test
+    void confirmedCancelOfAFailedQueryReleasesItsCheckpoint() throws IOException, SQLException {
+        String failedId = failQuery(SUMS);
+
+        HttpResponse<String> cancel =
+                new RawClient(cluster.getUri()).send("POST", "/api/v1/queries/" + failedId + "/cancel", "");
+
+        assertThat(cancel.statusCode()).isEqualTo(204);
+        assertThatThrownBy(() -> cluster.query(formatCall(failedId))).hasMessageContaining("it was killed");
+    }
+
     @Test
     void changedViewRefusesTheResumeAndKeepsTheCheckpoint() throws IOException, SQLException {
         execute("CREATE VIEW iceberg.s.v AS " + SUMS);
