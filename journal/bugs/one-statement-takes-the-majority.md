@@ -10,6 +10,8 @@
      that was prepared at the start. The process keeps its ID, so it works alike under `bobbin up`, systemd and in a container.
   3. `OutOfMemoryHandler` fails the job that got the real error, if a quarter of the heap was allocated during it. Other jobs wait for the restart, and the
      next leader repeats them. The job's ID passes to the new JVM in the environment, since the full collections can cost the leadership before the failure is logged.
+  4. A restarted coordinator normally compares its log with all peers, which fails while one is down. `DiskWatermark` passes its last state to the new JVM. Memory cannot return
+     with an old disk, so an intact disk that reaches that state needs only a majority.
 - **Failed attempts:** The first fix, `HeapSuspects`, guessed the query from the tenured heap and logged it, and the next election failed it. It is deleted.
   - With a threshold of 90%, the record came too late in one of two runs, and two coordinators exited.
   - With 60%, an independent tester's ordinary kill of a 512 MB leader failed a valid statement, since garbage alone reached 66%.
@@ -23,4 +25,5 @@
   JVM's allocation counter once, which was not timed. A coordinator keeps 1/512 of its heap, at least 2 MB, for the restart. A restart does not change the process ID, so
   fault tests must look for it in the log, as `ProcessCluster.countHeapRestarts` does.
 - **Test:** `CoordinatorHeapIT` runs unpaced allocations against real coordinators of 1 GB: in planning, on another thread, into a static list, and in a permitted commit. Without
-  the fix, the commit stopped two coordinators. It also kills a leader whose valid planning holds four fifths of the heap. `OutOfMemoryHandlerTest` has the rules.
+  the fix, the commit stopped two coordinators. It also kills a leader whose valid planning holds four fifths of the heap. `OutOfMemoryHandlerTest` has the rules, and
+  `RaftLogTest.memberThatRestartsItsJvmNeedsOnlyAMajorityUnlessItsDiskIsOld` the watermark.

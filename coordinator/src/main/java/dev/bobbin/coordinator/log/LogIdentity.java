@@ -18,6 +18,7 @@ final class LogIdentity {
 
     private final LogDirectory directory;
     private final String clusterId;
+    private final boolean repaired;
     private final int memberIndex;
     private volatile long logId;
     private volatile List<Recovery> recoveries;
@@ -33,7 +34,8 @@ final class LogIdentity {
         recoveries = directory.readRecoveries();
         // Without an ID, the entries are those of a first election, or of a log that was found obsolete.
         StorageRepair.Result repair = StorageRepair.repairDirectory(groupDirectory, logId == NONE);
-        if (repair.damaged()) {
+        repaired = repair.damaged();
+        if (repaired) {
             directory.discardRecoveryRequest("the log was damaged since");
         }
         if (!repair.hasEntries()) {
@@ -44,6 +46,11 @@ final class LogIdentity {
             directory.writeLogId(clusterId, memberIndex, NONE);
             logId = NONE;
         }
+    }
+
+    /** Returns whether a damaged part of the log was discarded at this start. */
+    boolean wasRepaired() {
+        return repaired;
     }
 
     long getLogId() {

@@ -159,13 +159,16 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
-    public void start() throws IOException {
+    /** @param watermark that of this process's previous JVM, which is kept current from now on */
+    public void start(DiskWatermark watermark) throws IOException {
         server.start();
         PeerStates peers =
                 new PeerStates(links, members, () -> getProbeResult(false), Votes.getCandidacyTimeout(electionTimeout));
         callExecutor.execute(() -> {
             try {
-                proof.probePeers(() -> getProbeResult(false).state(), peers);
+                boolean diskVerified =
+                        watermark.verifyAndClear(getProbeResult(false).state()) && !identity.wasRepaired();
+                proof.probePeers(() -> getProbeResult(false).state(), peers, diskVerified);
             } catch (IOException | RuntimeException e) {
                 if (!closed) {
                     listener.onFatalError(e);
@@ -174,6 +177,14 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         });
         var _ = monitorExecutor.scheduleWithFixedDelay(
                 this::checkDirectory, 0, DIRECTORY_CHECK_INTERVAL_MILLIS, MILLISECONDS);
+        var _ = monitorExecutor.scheduleWithFixedDelay(
+                () -> server.findProbeResult(false)
+                        .map(RaftMessage.ProbeResult::state)
+                        .filter(proof::hasCaughtUp)
+                        .ifPresent(watermark::recordState),
+                0,
+                DIRECTORY_CHECK_INTERVAL_MILLIS,
+                MILLISECONDS);
         var _ = monitorExecutor.scheduleWithFixedDelay(
                 () -> server.checkFollowers(), 0, FollowerStallMonitor.CHECK_INTERVAL_MILLIS, MILLISECONDS);
         LeaderStallMonitor leaderMonitor =
@@ -404,7 +415,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
         }
     }
 
-    private RaftMessage.ProbeResult getProbeResult(boolean confirmedLeader) {
+    RaftMessage.ProbeResult getProbeResult(boolean confirmedLeader) {
         while (true) {
             Optional<RaftMessage.ProbeResult> result = server.findProbeResult(confirmedLeader);
             if (result.isPresent()) {

@@ -72,6 +72,12 @@ final class StartupProof {
         return gate != null;
     }
 
+    /** Returns whether {@code self} has all votes and entries that this member may have lost before its start. */
+    boolean hasCaughtUp(MemberState self) {
+        VoteGate current = gate;
+        return current != null && self.term() >= current.term() && current.allowsLog(self.getLastEntry());
+    }
+
     /** Returns why this member cannot vote, if it cannot. */
     Optional<String> findProblem() {
         if (!members.containsSelf()) {
@@ -121,10 +127,14 @@ final class StartupProof {
                 CANDIDACY_STAGGER.multipliedBy(members.getSelfIndex()).minusNanos(System.nanoTime() - openedNanos));
     }
 
-    /** Returns when this member's log satisfies its gate, or the thread is interrupted. */
-    void probePeers(Supplier<MemberState> ownState, PeerStates peers) throws IOException {
+    /**
+     * Returns when this member's log satisfies its gate, or the thread is interrupted.
+     *
+     * @param diskVerified whether the disk is known to have every vote and entry of this member, so that a majority suffices
+     */
+    void probePeers(Supplier<MemberState> ownState, PeerStates peers, boolean diskVerified) throws IOException {
         try {
-            awaitCatchUp(ownState, peers, createFirstGate(ownState.get(), peers));
+            awaitCatchUp(ownState, peers, createFirstGate(ownState.get(), peers, diskVerified));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
@@ -132,7 +142,8 @@ final class StartupProof {
         }
     }
 
-    private VoteGate createFirstGate(MemberState self, PeerStates states) throws IOException, InterruptedException {
+    private VoteGate createFirstGate(MemberState self, PeerStates states, boolean diskVerified)
+            throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         while (true) {
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
@@ -147,6 +158,9 @@ final class StartupProof {
             Optional<VoteGate> created =
                     VoteGate.create(self.withLogId(identity.getLogId()), peers.values(), states.getPeerCount(), false);
             boolean awaitsPeer = peers.size() < states.getPeerCount() && elapsed.compareTo(MISSING_PEER_TIMEOUT) < 0;
+            if (created.isEmpty() && !awaitsPeer && diskVerified && self.logId() == identity.getLogId()) {
+                created = VoteGate.create(self, peers.values(), states.getPeerCount(), true);
+            }
             if (created.isEmpty() && !awaitsPeer && Files.exists(directory.getRecoveryFile())) {
                 created = recoverLog(self, peers, states);
             }

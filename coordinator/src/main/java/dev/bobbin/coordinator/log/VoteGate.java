@@ -23,10 +23,10 @@ record VoteGate(long logId, long term, TermIndex lastEntry) {
      * Returns the gate, or empty if {@code peers} are too few to bound the term and the entries that this member may have lost.
      *
      * @param peers states that the peers reported after this member started
-     * @param recoveryRequested whether an operator has accepted the loss of what only the missing members knew
+     * @param majoritySuffices whether this member has lost nothing, or an operator has accepted the loss of what only the missing members knew
      */
     static Optional<VoteGate> create(
-            MemberState self, Collection<MemberState> peers, int peerCount, boolean recoveryRequested) {
+            MemberState self, Collection<MemberState> peers, int peerCount, boolean majoritySuffices) {
         return selectLogId(self, peers)
                 .flatMap(logId -> createForLog(
                         logId,
@@ -35,7 +35,7 @@ record VoteGate(long logId, long term, TermIndex lastEntry) {
                                 .map(peer -> LogIdentity.isForeign(logId, peer.logId()) ? MemberState.EMPTY : peer)
                                 .toList(),
                         peerCount,
-                        recoveryRequested));
+                        majoritySuffices));
     }
 
     /**
@@ -57,10 +57,10 @@ record VoteGate(long logId, long term, TermIndex lastEntry) {
 
     /** @param peers those with another log appear as empty, since their disks hold nothing of this one */
     private static Optional<VoteGate> createForLog(
-            long logId, MemberState self, Collection<MemberState> peers, int peerCount, boolean recoveryRequested) {
+            long logId, MemberState self, Collection<MemberState> peers, int peerCount, boolean majoritySuffices) {
         boolean sufficient = peers.stream().anyMatch(MemberState::confirmedLeader)
                 || (peers.size() == peerCount && !hasLostMajority(self, peers))
-                || (recoveryRequested && 2 * (peers.size() + 1) > peerCount + 1);
+                || (majoritySuffices && 2 * (peers.size() + 1) > peerCount + 1);
         if (!sufficient) {
             return Optional.empty();
         }

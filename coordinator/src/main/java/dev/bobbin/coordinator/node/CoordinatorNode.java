@@ -1,6 +1,5 @@
 package dev.bobbin.coordinator.node;
 
-import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
 import dev.bobbin.coordinator.api.QueryService;
 import dev.bobbin.coordinator.client.ClientServer;
@@ -28,7 +27,6 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -54,10 +52,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
     private static CoordinatorNode startRestartable(
             Configuration configuration, HeapExhaustionMonitor monitor, Runnable exit) {
-        OutOfMemoryHandler outOfMemory = new OutOfMemoryHandler(
-                monitor, Splitter.on(' ').omitEmptyStrings().splitToList(ProcessRestarter.getInheritedState()));
-        monitor.start(() -> String.join(" ", outOfMemory.listSuspectJobIds()));
-        CoordinatorNode node = start(configuration, outOfMemory, cause -> {
+        RestartState state = RestartState.parse(ProcessRestarter.getInheritedState(), monitor);
+        monitor.start(state::format);
+        CoordinatorNode node = start(configuration, state, cause -> {
             monitor.restartIfExhausted(cause);
             exit.run();
         });
@@ -67,18 +64,15 @@ public final class CoordinatorNode implements AutoCloseable {
 
     /** @param onFatalError runs if the log or the replicated state is broken. Outside a disposable cluster it must halt the process. */
     public static CoordinatorNode start(Configuration configuration, Runnable onFatalError) {
-        return start(
-                configuration,
-                new OutOfMemoryHandler(new OutOfMemoryHandler.Heap() {}, List.of()),
-                _ -> onFatalError.run());
+        return start(configuration, RestartState.parse("", new OutOfMemoryHandler.Heap() {}), _ -> onFatalError.run());
     }
 
     private static CoordinatorNode start(
-            Configuration configuration, OutOfMemoryHandler outOfMemory, Consumer<Throwable> onFatalError) {
+            Configuration configuration, RestartState state, Consumer<Throwable> onFatalError) {
         Closer resources = Closer.create();
         try {
             try {
-                startServices(configuration, resources, outOfMemory, onFatalError);
+                startServices(configuration, resources, state, onFatalError);
                 return new CoordinatorNode(resources);
             } catch (IOException | RuntimeException e) {
                 try (resources) {
@@ -100,11 +94,9 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     private static void startServices(
-            Configuration configuration,
-            Closer resources,
-            OutOfMemoryHandler outOfMemory,
-            Consumer<Throwable> onFatalError)
+            Configuration configuration, Closer resources, RestartState state, Consumer<Throwable> onFatalError)
             throws IOException {
+        OutOfMemoryHandler outOfMemory = state.outOfMemory();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_RPC_THREAD_COUNT);
         RpcTransport transport = new RpcTransport(configuration, "coordinator-rpc", threadCount);
         resources.register(transport::close);
@@ -143,7 +135,7 @@ public final class CoordinatorNode implements AutoCloseable {
         resources.register(coordinator::close);
         service.complete(coordinator.getQueryService());
 
-        coordinator.start(mounts.getService(), tokens.getService(), discovery.getService());
+        coordinator.start(mounts.getService(), tokens.getService(), discovery.getService(), state.watermark());
         discovery.startSubscriptions();
         tokens.start();
         GarbageCollection collection = new GarbageCollection(coordinator.getQueryService(), registry);

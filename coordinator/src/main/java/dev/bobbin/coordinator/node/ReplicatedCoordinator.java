@@ -7,6 +7,7 @@ import dev.bobbin.coordinator.api.ClusterStatus;
 import dev.bobbin.coordinator.api.MembershipService;
 import dev.bobbin.coordinator.api.NodeStatus;
 import dev.bobbin.coordinator.api.QueryService;
+import dev.bobbin.coordinator.log.DiskWatermark;
 import dev.bobbin.coordinator.log.LogListener;
 import dev.bobbin.coordinator.log.RaftLog;
 import dev.bobbin.coordinator.planning.OutOfMemoryHandler;
@@ -92,7 +93,8 @@ public final class ReplicatedCoordinator implements AutoCloseable {
                 GAUGE_CACHE_TIME));
     }
 
-    public void start(Service<?> mountService, Service<?> tokenService, Service<?> discoveryService)
+    public void start(
+            Service<?> mountService, Service<?> tokenService, Service<?> discoveryService, DiskWatermark watermark)
             throws IOException {
         ControlServices control = new ControlServices(coordinator, scheduler);
         transport.listen(
@@ -104,7 +106,7 @@ public final class ReplicatedCoordinator implements AutoCloseable {
                         mountService,
                         tokenService,
                         discoveryService));
-        log.start();
+        log.start(watermark);
     }
 
     public MembershipService getMembership() {

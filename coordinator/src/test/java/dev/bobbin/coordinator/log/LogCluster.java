@@ -51,6 +51,7 @@ final class LogCluster implements AutoCloseable {
         final RpcTransport transport;
         final CoordinatorDiscovery discovery;
         final RaftLog log;
+        final DiskWatermark watermark;
         volatile long leadingTerm = -1;
         volatile long clockOffsetMillis;
         volatile int installedSnapshotCount;
@@ -60,7 +61,8 @@ final class LogCluster implements AutoCloseable {
 
         private ClusterState state = new ClusterState();
 
-        Member(int index) throws IOException {
+        Member(int index, DiskWatermark watermark) throws IOException {
+            this.watermark = watermark;
             this.index = index;
             Configuration configuration = createConfiguration(index);
             transport = new RpcTransport(configuration, "member" + index, 1);
@@ -232,9 +234,13 @@ final class LogCluster implements AutoCloseable {
 
     void start(int... indexes) throws IOException {
         for (int index : indexes) {
-            members[index] = new Member(index);
-            members[index].log.start();
+            start(index, new DiskWatermark(""));
         }
+    }
+
+    void start(int index, DiskWatermark watermark) throws IOException {
+        members[index] = new Member(index, watermark);
+        members[index].log.start(watermark);
     }
 
     /** Stops the members concurrently, since Ratis takes a second to close. */

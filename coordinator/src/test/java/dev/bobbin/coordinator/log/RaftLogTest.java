@@ -231,6 +231,44 @@ class RaftLogTest {
         assertThat(cluster.commitName("last").getNames()).containsOnly("first", "acknowledged", "last");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatRestartsItsJvmNeedsOnlyAMajorityUnlessItsDiskIsOld(boolean oldDisk) throws Exception {
+        DiskWatermark leaderWatermark = cluster.getMember(leaderIndex).watermark;
+        DiskWatermark followerWatermark = cluster.getMember(firstFollower).watermark;
+        Path backup = directory.resolve("backup");
+        LogCluster.copyDirectory(cluster.getDirectory(firstFollower), backup);
+        cluster.stop(secondFollower);
+        cluster.commitName("acknowledged");
+        Polling.requireWithin(
+                Duration.ofSeconds(60),
+                "both watermarks cover the entry",
+                () -> Stream.of(leaderIndex, firstFollower)
+                        .map(cluster::getMember)
+                        .allMatch(RaftLogTest::hasCurrentWatermark));
+        cluster.stop(leaderIndex, firstFollower);
+        if (oldDisk) {
+            cluster.wipe(firstFollower);
+            LogCluster.copyDirectory(backup, cluster.getDirectory(firstFollower));
+        }
+
+        cluster.start(firstFollower, new DiskWatermark(followerWatermark.format()));
+        cluster.start(leaderIndex, new DiskWatermark(leaderWatermark.format()));
+
+        if (oldDisk) {
+            Thread.sleep(StartupProof.MISSING_PEER_TIMEOUT.plus(ELECTION_WINDOW));
+            assertThat(cluster.getMember(firstFollower).log.findProblem()).isPresent();
+            cluster.start(secondFollower);
+        }
+        assertThat(cluster.commitName("last").getNames()).containsOnly("first", "acknowledged", "last");
+    }
+
+    private static boolean hasCurrentWatermark(Member member) {
+        DiskWatermark current = new DiskWatermark("");
+        current.recordState(member.log.getProbeResult(false).state());
+        return current.format().equals(member.watermark.format());
+    }
+
     /** Pins that Ratis counts the vote of an empty log once {@link RaftRpc} has cleared its last entry. */
     @Test
     void twoEmptyDisksWaitForTheOperator() throws Exception {

@@ -74,6 +74,26 @@ class CoordinatorHeapIT {
     }
 
     @Test
+    void clusterThatLacksAStandbyRegainsItsLeader() throws SQLException, IOException {
+        LocalNode leader = cluster.awaitLeader(ProcessCluster.FIRST_CLUSTER);
+        cluster.kill(cluster.getNodes(Role.COORDINATOR).stream()
+                .filter(node -> !node.equals(leader))
+                .findFirst()
+                .orElseThrow());
+        long restartCount = cluster.countHeapRestarts();
+        try {
+            assertFailsAlone(
+                    "SELECT * FROM defect.job_thread.\"1000\"", StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES);
+            ProcessCluster.waitUntil("a coordinator has restarted", () -> cluster.countHeapRestarts() > restartCount);
+
+            assertThat(cluster.query("SELECT count(*) FROM tpch.tiny.nation")).containsExactly(List.of(25L));
+        } finally {
+            cluster.restartDeadNodes();
+            awaitAllCoordinators();
+        }
+    }
+
+    @Test
     void planningSurvivesTheKillOfALeaderWhoseHeapIsNearlyFull() throws Exception {
         FutureTask<List<List<Object>>> tables = new FutureTask<>(() -> cluster.query("SHOW TABLES FROM defect.large"));
         Thread.startVirtualThread(tables);
