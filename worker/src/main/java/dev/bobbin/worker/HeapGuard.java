@@ -4,18 +4,23 @@ import java.time.Duration;
 
 /**
  * The last protection against memory that no operator accounts for. When live objects nearly fill the heap, it evicts one
- * attempt. If garbage collection still takes {@link #THRASHING_TIME_FRACTION} of the time, it evicts all attempts, and then ends the process.
+ * attempt, and no other starts. If the heap stays full, or garbage collection takes {@link #THRASHING_TIME_FRACTION} of the time, it evicts all
+ * attempts, and then restarts the process.
  */
 final class HeapGuard {
     static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
-    private static final double MAX_LIVE_FRACTION = 0.8;
+    static final double MAX_LIVE_FRACTION = 0.8;
+
     private static final double THRASHING_TIME_FRACTION = 0.9;
     private static final long THRASHING_WINDOW_MILLIS = 30_000;
 
+    /** Memory that outlasts every attempt by this long has leaked. The time lets the worker send its last results. */
+    private static final long LEAK_TIMEOUT_MILLIS = 2000;
+
     /**
      * Longer intervals are capped at this duration, so that a process that was suspended during one collection does not
-     * exit.
+     * restart.
      */
     private static final long MAX_COUNTED_INTERVAL_MILLIS = 5_000;
 
@@ -42,13 +47,17 @@ final class HeapGuard {
 
         void evictAllAttempts();
 
-        void exit();
+        boolean hasRunningAttempts();
+
+        void restart();
     }
 
     private final Subject process;
     private long previousCollectionMillis;
     private long windowMillis;
     private long windowCollectionMillis;
+    private long fullMillis;
+    private long fullAndIdleMillis;
 
     HeapGuard(Subject process) {
         this.process = process;
@@ -72,7 +81,7 @@ final class HeapGuard {
         previousCollectionMillis = collectionMillis;
         if (windowMillis >= THRASHING_WINDOW_MILLIS) {
             if (windowCollectionMillis > THRASHING_TIME_FRACTION * windowMillis) {
-                process.exit();
+                process.restart();
             }
             windowMillis = 0;
             windowCollectionMillis = 0;
@@ -85,8 +94,24 @@ final class HeapGuard {
         if (process.getLiveFraction() > MAX_LIVE_FRACTION) {
             process.reclaimMemory();
             if (process.getLiveFraction() > MAX_LIVE_FRACTION) {
-                process.evictAttempt();
+                handleFullHeap(Math.min(intervalMillis, MAX_COUNTED_INTERVAL_MILLIS));
+                return;
             }
+        }
+        fullMillis = 0;
+        fullAndIdleMillis = 0;
+    }
+
+    private void handleFullHeap(long intervalMillis) {
+        if (fullMillis >= THRASHING_WINDOW_MILLIS || fullAndIdleMillis >= LEAK_TIMEOUT_MILLIS) {
+            process.restart();
+        }
+        fullMillis += intervalMillis;
+        fullAndIdleMillis = process.hasRunningAttempts() ? 0 : fullAndIdleMillis + intervalMillis;
+        if (fullMillis >= THRASHING_WINDOW_MILLIS / 2) {
+            process.evictAllAttempts();
+        } else {
+            process.evictAttempt();
         }
     }
 }

@@ -10,35 +10,31 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs a {@link HeapGuard} over this JVM, on a thread of its own. */
 final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(HeapMonitor.class);
-
-    /** The status of {@code -XX:+ExitOnOutOfMemoryError}. */
-    private static final int EXIT_STATUS = 3;
-
     /** In a fuller old generation, pooled slabs would make every collection a full one. */
     private static final double MAX_POOLING_OLD_FRACTION = 0.9;
 
     /** A worker without attempts frees its pooled slabs after this long. */
     private static final Duration SLAB_IDLE_TIMEOUT = Duration.ofSeconds(30);
 
-    private final Worker worker;
-    private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
-    private final List<MemoryPoolMXBean> heapPools = ManagementFactory.getMemoryPoolMXBeans().stream()
+    private static final List<MemoryPoolMXBean> HEAP_POOLS = ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP)
             .toList();
-    private final MemoryPoolMXBean oldGeneration = heapPools.stream()
+
+    private final Worker worker;
+    private final Runnable onExhausted;
+    private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
+    private final MemoryPoolMXBean oldGeneration = HEAP_POOLS.stream()
             .max(Comparator.comparingLong(pool -> pool.getUsage().getMax()))
             .orElseThrow();
     private final boolean heapPreTouched =
             ManagementFactory.getRuntimeMXBean().getInputArguments().contains("-XX:+AlwaysPreTouch");
     private final Thread thread;
 
-    HeapMonitor(Worker worker) {
+    HeapMonitor(Worker worker, Runnable onExhausted) {
+        this.onExhausted = onExhausted;
         this.worker = worker;
         thread = Thread.ofPlatform().name("heap-monitor").daemon().start(this::runChecks);
     }
@@ -53,6 +49,7 @@ final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
             previousNanos += intervalNanos;
             try {
                 guard.check(TimeUnit.NANOSECONDS.toMillis(intervalNanos));
+                worker.startAdmittedAttempts();
                 List<Attempt> attempts = worker.listRunningAttempts();
                 attempts.forEach(Attempt::sampleAllocation);
                 if (attempts.isEmpty() && !heapPreTouched) {
@@ -75,8 +72,23 @@ final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
 
     @Override
     public double getLiveFraction() {
-        return (double) heapPools.stream().mapToLong(HeapMonitor::getLiveBytes).sum()
-                / Runtime.getRuntime().maxMemory();
+        return measureLiveFraction();
+    }
+
+    /** An attempt that started in a full heap would be evicted for the memory of others. */
+    static boolean isHeapFull() {
+        return measureLiveFraction() > HeapGuard.MAX_LIVE_FRACTION;
+    }
+
+    private static double measureLiveFraction() {
+        try {
+            return (double) HEAP_POOLS.stream()
+                            .mapToLong(HeapMonitor::getLiveBytes)
+                            .sum()
+                    / Runtime.getRuntime().maxMemory();
+        } catch (OutOfMemoryError _) {
+            return 1;
+        }
     }
 
     private static long getLiveBytes(MemoryPoolMXBean pool) {
@@ -124,12 +136,13 @@ final class HeapMonitor implements HeapGuard.Subject, AutoCloseable {
     }
 
     @Override
-    public void exit() {
-        try {
-            LOG.error("The worker exits, because garbage collection takes nearly all of its time");
-        } finally {
-            Runtime.getRuntime().halt(EXIT_STATUS);
-        }
+    public boolean hasRunningAttempts() {
+        return !worker.listRunningAttempts().isEmpty();
+    }
+
+    @Override
+    public void restart() {
+        onExhausted.run();
     }
 
     @Override

@@ -300,9 +300,10 @@ final class Worker {
         stages.keySet().removeIf(matches);
     }
 
-    /** Starts the attempts that have a slot, and completes a drain. */
-    private synchronized void startAdmittedAttempts() {
-        for (Optional<Attempt> next = slots.admitNext(); next.isPresent(); next = slots.admitNext()) {
+    /** Starts the attempts that have a slot unless the heap is full, and completes a drain. */
+    synchronized void startAdmittedAttempts() {
+        Optional<Attempt> first = context.isHeapFull().getAsBoolean() ? Optional.empty() : slots.admitNext();
+        for (Optional<Attempt> next = first; next.isPresent(); next = slots.admitNext()) {
             Attempt attempt = next.get();
             slots.listRunning().forEach(attempt::recordOverlap);
             TaskRunner runner = attempt.getStage().acquire();

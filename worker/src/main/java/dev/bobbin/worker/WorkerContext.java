@@ -4,6 +4,7 @@ import dev.bobbin.control.CacheUsage;
 import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.spi.registry.Catalogs;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The resources that all attempts on a worker share. */
@@ -14,4 +15,5 @@ record WorkerContext(
         AttemptResources longResources,
         FaultInjector faultInjector,
         SpillQuota spillQuota,
-        Supplier<Optional<CacheUsage>> cacheUsage) {}
+        Supplier<Optional<CacheUsage>> cacheUsage,
+        BooleanSupplier isHeapFull) {}

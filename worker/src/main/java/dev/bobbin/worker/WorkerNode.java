@@ -1,11 +1,13 @@
 package dev.bobbin.worker;
 
+import com.google.common.base.Suppliers;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.bobbin.control.WorkerControlMessage;
 import dev.bobbin.control.WorkerInfo;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.config.NodeConfig;
+import dev.bobbin.core.process.ProcessRestarter;
 import dev.bobbin.http.HttpServer;
 import dev.bobbin.http.MonitoringServer;
 import dev.bobbin.rpc.RpcTransport;
@@ -28,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +43,7 @@ public final class WorkerNode implements AutoCloseable {
 
     private static final double SHARED_MEMORY_FRACTION = 0.2;
 
+    private static final Supplier<String> NO_STATE = Suppliers.ofInstance("");
     private static final int THREADS_PER_EVENT_LOOP = 4;
     private static final long MIN_FREE_DISK_BYTES = 4L << 30;
     /** More runnable attempts would starve the heartbeat and the JIT compiler (journal/oversubscribed-workers.md). */
@@ -59,7 +63,10 @@ public final class WorkerNode implements AutoCloseable {
     private final Duration drainTimeout;
     private final Optional<HttpServer> monitoringServer;
 
-    private WorkerNode(Configuration configuration) throws IOException {
+    private final Optional<ProcessRestarter> restarter;
+
+    private WorkerNode(Configuration configuration, Optional<ProcessRestarter> restarter) throws IOException {
+        this.restarter = restarter;
         WorkerInfo info = createWorkerInfo(configuration);
         drainTimeout = configuration.get(WorkerConfig.DRAIN_TIMEOUT);
         Path spillDirectory = Files.createDirectories(
@@ -94,9 +101,10 @@ public final class WorkerNode implements AutoCloseable {
                         new AttemptResources(new SpoolClient(spoolTransport), longCpu),
                         FaultInjector.of(configuration),
                         spillQuota,
-                        dataCache::findUsage),
+                        dataCache::findUsage,
+                        HeapMonitor::isHeapFull),
                 attemptThreads);
-        heapMonitor = new HeapMonitor(worker);
+        heapMonitor = new HeapMonitor(worker, this::restartProcess);
         Future<?> _ = diskMonitor.scheduleWithFixedDelay(spillQuota::measureFreeDisk, 1, 1, TimeUnit.SECONDS);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         Gauge.builder("bobbin.worker.attempts", worker::getAttemptCount)
@@ -127,9 +135,26 @@ public final class WorkerNode implements AutoCloseable {
         }
     }
 
+    /** It must not allocate, as the first evaluation of a lambda does. */
+    private void restartProcess() {
+        if (restarter.isPresent()) {
+            restarter.get().restartProcess(NO_STATE);
+        }
+    }
+
+    /** Starts the node that owns this process. It restarts the JVM if no eviction frees its heap. */
     public static WorkerNode start(Configuration configuration) {
+        return start(configuration, Optional.of(new ProcessRestarter(0)));
+    }
+
+    /** Starts a node in the process of another, which it never ends. */
+    public static WorkerNode startEmbedded(Configuration configuration) {
+        return start(configuration, Optional.empty());
+    }
+
+    private static WorkerNode start(Configuration configuration, Optional<ProcessRestarter> restarter) {
         try {
-            return new WorkerNode(configuration);
+            return new WorkerNode(configuration, restarter);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -176,6 +201,7 @@ public final class WorkerNode implements AutoCloseable {
     /** Lets running attempts finish for {@code worker.drain-timeout}, and stops. */
     @Override
     public void close() {
+        restarter.ifPresent(ProcessRestarter::disableRestart);
         worker.drain(drainTimeout)
                 .completeOnTimeout(null, drainTimeout.toMillis(), TimeUnit.MILLISECONDS)
                 .join();

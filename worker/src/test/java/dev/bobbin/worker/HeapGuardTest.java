@@ -17,7 +17,8 @@ class HeapGuardTest {
 
         long collectionMillis;
         int evictionCount;
-        boolean exited;
+        boolean restarted;
+        boolean hasRunningAttempts = true;
         long promotedBytes;
 
         @Override
@@ -57,8 +58,13 @@ class HeapGuardTest {
         }
 
         @Override
-        public void exit() {
-            exited = true;
+        public boolean hasRunningAttempts() {
+            return hasRunningAttempts;
+        }
+
+        @Override
+        public void restart() {
+            restarted = true;
         }
     }
 
@@ -88,17 +94,17 @@ class HeapGuardTest {
     }
 
     @Test
-    void exitsWhenThrashingButNotAfterOneSuspension() {
+    void restartsWhenThrashingButNotAfterOneSuspension() {
         runChecks(1, 600_000, 600_000);
         runChecks(600, 100, 50);
-        assertThat(process.exited).isFalse();
+        assertThat(process.restarted).isFalse();
 
         runChecks(60, 1_000, 950);
-        assertThat(process.exited).isTrue();
+        assertThat(process.restarted).isTrue();
     }
 
     @Test
-    void evictsEveryAttemptBeforeItExits() {
+    void evictsEveryAttemptBeforeItRestarts() {
         process.liveFraction = 0.99;
         process.idleAttemptFraction = 0.5;
 
@@ -106,7 +112,7 @@ class HeapGuardTest {
             runChecks(1, 100, process.liveFraction > 0.9 ? 95 : 5);
         }
 
-        assertThat(process.exited).isFalse();
+        assertThat(process.restarted).isFalse();
     }
 
     /** No eviction frees anything, as when the thread that holds the memory reaches no yield point. */
@@ -117,7 +123,31 @@ class HeapGuardTest {
 
         runChecks(300, 100, 95);
 
-        assertThat(process.exited).isFalse();
+        assertThat(process.restarted).isFalse();
+    }
+
+    @Test
+    void restartsIfTheHeapStaysFullWithoutAnAttempt() {
+        process.liveFraction = 0.85;
+        runChecks(100, 100, 10);
+        process.hasRunningAttempts = false;
+        runChecks(10, 100, 10);
+        assertThat(process.restarted).isFalse();
+
+        runChecks(20, 100, 10);
+        assertThat(process.restarted).isTrue();
+    }
+
+    @Test
+    void heapThatEachEvictionFreesCausesNoRestart() {
+        for (int index = 0; index < 100; index++) {
+            process.liveFraction = 0.85;
+            runChecks(50, 100, 10);
+            process.liveFraction = 0.5;
+            runChecks(1, 100, 10);
+        }
+
+        assertThat(process.restarted).isFalse();
     }
 
     private void runChecks(int checkCount, long intervalMillis, long collectionMillis) {

@@ -104,7 +104,8 @@ class StuckAttemptsTest {
                 resources,
                 new FaultInjector(0, 0, Optional.empty()),
                 new SpillQuota(directory, MEMORY_BYTES),
-                Optional::empty);
+                Optional::empty,
+                () -> false);
     }
 
     private static byte[] encodeStage() {

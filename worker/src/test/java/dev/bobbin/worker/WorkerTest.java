@@ -438,7 +438,8 @@ class WorkerTest {
                         resources,
                         new FaultInjector(failureRate, 0, Optional.empty()),
                         new SpillQuota(directory, 1 << 20),
-                        Optional::empty),
+                        Optional::empty,
+                        () -> false),
                 (attempt, _) -> startedAttempts.add(attempt));
         send(new AnnounceLeader(1, LOG_ID));
     }

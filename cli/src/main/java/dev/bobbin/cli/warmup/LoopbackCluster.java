@@ -95,7 +95,7 @@ final class LoopbackCluster implements Closeable {
     void startWorker() throws IOException {
         Configuration configuration =
                 configureNode("worker", Map.of(WorkerConfig.THREADS, 2, WorkerConfig.MEMORY, "512MB"));
-        nodes.register(WorkerNode.start(configuration)::close);
+        nodes.register(WorkerNode.startEmbedded(configuration)::close);
     }
 
     /** Returns the only client that has the gateway's password. */

@@ -27,7 +27,10 @@ final class HeapExhaustionMonitor implements OutOfMemoryHandler.Heap {
     private final MemoryPoolMXBean oldGeneration;
     private final long thresholdBytes =
             (long) (EXHAUSTED_FRACTION * Runtime.getRuntime().maxMemory());
-    private final ProcessRestarter restarter = new ProcessRestarter();
+    /** The reserve is larger than a region of G1, the unit of free space. */
+    private final ProcessRestarter restarter =
+            new ProcessRestarter(Math.clamp(Runtime.getRuntime().maxMemory() / 512, 2 << 20, 64 << 20));
+
     private volatile long crossingCount;
     private volatile long previousCollectionCount;
     private volatile boolean exhausted;

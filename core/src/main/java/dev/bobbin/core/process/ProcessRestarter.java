@@ -63,11 +63,12 @@ public final class ProcessRestarter {
     private MemorySegment environment = MemorySegment.NULL;
     private volatile boolean enabled;
 
-    /** Released for the creation of the state. It is larger than a region of G1, the unit of free space. */
     @SuppressWarnings("UnusedVariable")
-    private byte @Nullable [] reserve = new byte[(int) Math.clamp(runtime.maxMemory() / 512, 2 << 20, 64 << 20)];
+    private byte @Nullable [] reserve;
 
-    public ProcessRestarter() {
+    /** @param reserveBytes heap that is held until it is needed to create the state */
+    public ProcessRestarter(int reserveBytes) {
+        reserve = new byte[reserveBytes];
         try {
             stateVariable.setString(0, STATE_PREFIX + getInheritedState());
             arguments = createPointerArray(readStrings("cmdline"));

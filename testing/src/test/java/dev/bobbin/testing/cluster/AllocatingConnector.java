@@ -2,11 +2,24 @@ package dev.bobbin.testing.cluster;
 
 import com.google.common.reflect.Reflection;
 import dev.bobbin.core.config.ConfigKey;
+import dev.bobbin.core.type.Column;
+import dev.bobbin.core.type.VarcharType;
+import dev.bobbin.core.vector.Batch;
+import dev.bobbin.core.vector.Value;
+import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.ColumnStatistics;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.Table;
+import dev.bobbin.spi.TableDescription;
+import dev.bobbin.spi.memory.SavedRows;
 import dev.bobbin.spi.registry.CatalogConfig;
 import dev.bobbin.spi.registry.Connector;
 import dev.bobbin.spi.registry.ConnectorContext;
+import dev.bobbin.spi.split.SplitSource;
 import dev.bobbin.spi.write.CommitFence;
 import dev.bobbin.spi.write.WritableCatalog;
 import java.io.IOException;
@@ -20,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +46,40 @@ public final class AllocatingConnector implements Connector {
     static final String MARKER_FILE_PROPERTY = "allocating.marker-file";
 
     private static final int COMMIT_ARRAY_BYTES = 1000;
+    private static final int WORKER_ARRAY_BYTES = 8 << 20;
     private static final List<byte[]> LEAKED_ARRAYS = new ArrayList<>();
+
+    private record OneRowTable(TableHandle handle) implements Table {
+        @Override
+        public TableHandle getHandle() {
+            return handle;
+        }
+
+        @Override
+        public List<Column> getColumns() {
+            return List.of(new Column("x", VarcharType.VARCHAR));
+        }
+
+        @Override
+        public long getRowCount() {
+            return 1;
+        }
+
+        @Override
+        public ColumnStatistics getColumnStatistics(Column column) {
+            return new ColumnStatistics(1, 0, Long.BYTES, Value.NULL, Value.NULL);
+        }
+
+        @Override
+        public Batch getSample(List<Column> columns) {
+            return TableDescription.createEmptySample(columns);
+        }
+
+        @Override
+        public SplitSource openSplitSource(List<Column> columns, Expression filter) {
+            return SavedRows.saveRows(columns, Stream.of(List.of(Value.of("row"))));
+        }
+    }
 
     @Override
     public List<String> getCatalogTypes() {
@@ -64,7 +111,15 @@ public final class AllocatingConnector implements Connector {
                 }
                 yield List.of("listed");
             }
+            case "openSplit" -> {
+                fillWorkerHeapOnce(((TableHandle) arguments[0]).table());
+                yield SavedRows.openSplit((Split) arguments[1], (ScanRequest) arguments[2]);
+            }
             case "findTable" -> {
+                if (arguments[1].equals("worker")) {
+                    yield Optional.of(
+                            new OneRowTable(new TableHandle(catalog, "worker", (String) arguments[2], new byte[0])));
+                }
                 runDefect((String) arguments[1], Integer.parseInt((String) arguments[2]));
                 yield Optional.empty();
             }
@@ -91,6 +146,25 @@ public final class AllocatingConnector implements Connector {
             }
             Thread.sleep(1000);
             Files.createFile(markerFile);
+            Thread.sleep(Long.MAX_VALUE);
+        }
+    }
+
+    /** Leaks nine tenths of the free heap, and creates a marker file. The scan of the table {@code stuck} then never returns. */
+    private static void fillWorkerHeapOnce(String table) throws IOException, InterruptedException {
+        Path markerFile = Path.of(System.getProperty(MARKER_FILE_PROPERTY) + table);
+        if (Files.exists(markerFile)) {
+            return;
+        }
+        try {
+            fillHeap(LEAKED_ARRAYS, WORKER_ARRAY_BYTES);
+        } catch (OutOfMemoryError _) {
+            for (int count = LEAKED_ARRAYS.size() / 10; count > 0; count--) {
+                LEAKED_ARRAYS.removeLast();
+            }
+        }
+        Files.createFile(markerFile);
+        if (table.equals("stuck")) {
             Thread.sleep(Long.MAX_VALUE);
         }
     }
