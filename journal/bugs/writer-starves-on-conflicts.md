@@ -8,6 +8,10 @@
   longer than the limit below gets no priority, so those cases can still starve.
 - **Failed attempts:** None. Letting the oldest running statement commit first was rejected, since the loser's repetition is the youngest.
 - **Cost:** Those commits wait up to twice the last run's time and 5 s, and at most a quarter of `query.commit-timeout`.
-- **Open:** Besides those cases, a commit that is in progress when the priority begins still wins. The priority then lasts for 5 s after the
-  conflict, so a later repetition can meet such a commit again.
+- **Commits in progress:** One that had begun before the priority still won, so a repetition over 5 s after its conflict could lose each time. The leader
+  now also refuses such a commit its first permit, and repeats it after the priority. In a catalog without a ledger, that repetition adds the unused schema of
+  a [fence](rest-delayed-table-commit.md).
+- **Why the rest stays open:** A commit with a permit may be in flight, so nothing can stop it. Another engine takes no lock that a catalog could refuse it,
+  and a serializable statement must fail after its commit. A priority as long as any statement would hold the other commits beyond `query.commit-timeout`, and
+  so fail every other writer instead of one.
 - **Test:** `CommitPriorityTest`, with an expected failure for each of the three open cases.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.bobbin.coordinator.simulation.QuerySpec.Behavior;
 import dev.bobbin.coordinator.simulation.QuerySpec.StageSpec;
 import dev.bobbin.coordinator.simulation.SimulatedTable.Operation;
+import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -115,26 +116,47 @@ class CommitPriorityTest {
 
     @Test
     void promptRepetitionCommitsDespiteCommitsInProgress() {
-        assertThat(repeatDuringCommits(0)).isTrue();
+        assertThat(repeatDuringCommits(0, false)).isTrue();
+    }
+
+    @Test
+    void repetitionAfterSixSecondsCommitsDespiteCommitsInProgress() {
+        assertThat(repeatDuringCommits(6000, false)).isTrue();
     }
 
     @Test
     @ExpectedFailure("writer-starves-on-conflicts")
-    void repetitionAfterSixSecondsCommitsDespiteCommitsInProgress() {
-        assertThat(repeatDuringCommits(6000)).isTrue();
+    void repetitionAfterSixSecondsCommitsDespiteCommitsThatHaveTheirPermits() {
+        cluster.options.maxCatalogDelayMillis = 1000;
+
+        assertThat(repeatDuringCommits(6000, true)).isTrue();
     }
 
     /**
      * Repeats a MERGE {@code delayMillis} and 1 s after each conflict, when an INSERT is ready to commit and a short outage of the catalog
      * prolongs a commit that has begun. Returns whether a run of the MERGE has committed.
      */
-    private boolean repeatDuringCommits(long delayMillis) {
+    private boolean repeatDuringCommits(long delayMillis, boolean hasPermit) {
         SimulatedClient merge = cluster.submit(MERGE);
         insertUntilEnded(merge);
         for (int runCount = 1; runCount < MAX_RUN_COUNT && merge.failure != null; runCount++) {
             cluster.events.runFor(delayMillis);
-            cluster.catalog.outageEndMillis = cluster.events.getMillis() + 3000;
-            cluster.submit(INSERT);
+            if (hasPermit) {
+                SimulatedClient insert = cluster.submit(INSERT);
+                cluster.events.runUntil(
+                        "the permit",
+                        SimulatedCluster.TIMEOUT_MILLIS,
+                        () -> insert.queryId != null
+                                && cluster.checker
+                                        .state
+                                        .findQuery(insert.queryId)
+                                        .filter(Query::isCommitting)
+                                        .isPresent());
+                cluster.catalog.outageEndMillis = cluster.events.getMillis() + 3000;
+            } else {
+                cluster.catalog.outageEndMillis = cluster.events.getMillis() + 3000;
+                cluster.submit(INSERT);
+            }
             cluster.events.runFor(1000);
             merge = submitAgain(merge);
             cluster.runUntilDone(merge);

@@ -10,6 +10,7 @@ import dev.bobbin.coordinator.state.Query;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.id.AttemptId;
+import dev.bobbin.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -199,6 +200,40 @@ class TableCommitTest {
         cluster.events.runFor(Duration.ofMinutes(75).toMillis());
         assertThat(cluster.checker.state.findQuery(client.queryId).filter(Query::needsCleanUp))
                 .isEmpty();
+    }
+
+    @Test
+    void theCleanUpsOfLaterWritesDoNotEndAnOverdueOne() {
+        SimulatedClient client = submitUntil(Phase.ENDED);
+        cluster.catalog.outageEndMillis = Long.MAX_VALUE;
+        cluster.events.runFor(Duration.ofMinutes(60).toMillis());
+
+        failWrites(101);
+        cluster.events.runFor(Duration.ofMinutes(20).toMillis());
+
+        assertThat(getQuery(client).needsCleanUp()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("long-outage-ends-clean-up")
+    void overAHundredCleanUpsOutlastACatalogOutageOfOverAnHour() {
+        cluster.catalog.outageEndMillis = Long.MAX_VALUE;
+        failWrites(101);
+        cluster.events.runFor(Duration.ofMinutes(75).toMillis());
+
+        cluster.catalog.outageEndMillis = 0;
+        cluster.events.runFor(Duration.ofMinutes(75).toMillis());
+
+        assertThat(cluster.catalog.isClean()).isTrue();
+    }
+
+    /** The catalog must be unavailable. */
+    private void failWrites(int count) {
+        for (int index = 0; index < count; index++) {
+            SimulatedClient client = submitUntil(Phase.PREPARED);
+            client.cancel();
+            runUntilPhase(client, Phase.ENDED);
+        }
     }
 
     private static SimulatedCluster startCluster() {

@@ -26,12 +26,13 @@ public final class ChangeCleaner {
     /** With doubling delays, the calls span about an hour. */
     private static final int MAX_FAILED_CALL_COUNT = 12;
 
-    /** Beyond this number of pending clean-ups, that limit applies, so that a retired catalog cannot fill the replicated state. */
+    /** Only this many clean-ups continue beyond that limit, so that a retired catalog cannot fill the replicated state. */
     private static final int MAX_OVERDUE_COUNT = 100;
 
     private final LeaderContext context;
     private final CatalogChanges catalogs;
     private final Set<QueryId> activeQueryIds = new HashSet<>();
+    private final Set<QueryId> overdueQueryIds = new HashSet<>();
 
     public ChangeCleaner(LeaderContext context, CatalogChanges catalogs) {
         this.context = context;
@@ -70,8 +71,7 @@ public final class ChangeCleaner {
     }
 
     private void retryCall(Query query, Failure failure, int failedCallCount) {
-        if (failedCallCount < MAX_FAILED_CALL_COUNT
-                || (failure.retryable() && activeQueryIds.size() <= MAX_OVERDUE_COUNT)) {
+        if (failedCallCount < MAX_FAILED_CALL_COUNT || (failure.retryable() && tryAddOverdue(query.getId()))) {
             context.schedule(BACKOFF.getDelayMillis(failedCallCount), () -> deleteFiles(query, failedCallCount));
             return;
         }
@@ -85,7 +85,13 @@ public final class ChangeCleaner {
         logCompletion(query.getId());
     }
 
+    private boolean tryAddOverdue(QueryId queryId) {
+        return overdueQueryIds.contains(queryId)
+                || (overdueQueryIds.size() < MAX_OVERDUE_COUNT && overdueQueryIds.add(queryId));
+    }
+
     private void logCompletion(QueryId queryId) {
+        overdueQueryIds.remove(queryId);
         context.getLog().appendDeferred(new ChangeCleanedUp(queryId), () -> activeQueryIds.remove(queryId));
     }
 }

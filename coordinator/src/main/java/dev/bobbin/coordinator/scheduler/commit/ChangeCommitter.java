@@ -51,6 +51,10 @@ public final class ChangeCommitter {
 
     private static final class Commit {
         final Query query;
+
+        /** Ends the wait for other statements, even if one priority has followed another. */
+        final long maxWaitEndMillis;
+
         /** Fails when this leader can grant no more permits, so that no thread waits for one. */
         final CompletableFuture<Void> revocation = new CompletableFuture<>();
 
@@ -62,8 +66,9 @@ public final class ChangeCommitter {
         @Nullable
         Failure lastFailure;
 
-        Commit(Query query) {
+        Commit(Query query, long maxWaitEndMillis) {
             this.query = query;
+            this.maxWaitEndMillis = maxWaitEndMillis;
         }
     }
 
@@ -108,9 +113,9 @@ public final class ChangeCommitter {
                 ended.revocation.completeExceptionally(createEndedError(query));
             }
         } else if (query.hasPreparedChange() && !commits.containsKey(query.getId())) {
-            Commit commit = new Commit(query);
+            Commit commit = new Commit(query, context.getMillis() + getMaxPriorityMillis());
             commits.put(query.getId(), commit);
-            callCatalogAfterPriority(commit, context.getMillis() + getMaxPriorityMillis());
+            callCatalogAfterPriority(commit);
         }
     }
 
@@ -142,21 +147,23 @@ public final class ChangeCommitter {
         return context.getSettings().commitTimeoutMillis() / 4;
     }
 
-    /** @param latestMillis ends the wait even if one priority has followed another */
-    private void callCatalogAfterPriority(Commit commit, long latestMillis) {
+    private void callCatalogAfterPriority(Commit commit) {
         Query query = commit.query;
         if (!query.hasEnded()
-                && context.getMillis() < latestMillis
-                && (mayHaveHeldCancel(query)
-                        || priorities.mustWait(
-                                query.getId(), getChange(query).plan().handle().target(), context.getMillis()))) {
-            context.schedule(
-                    query.getId(),
-                    PRIORITY_CHECK_INTERVAL_MILLIS,
-                    () -> callCatalogAfterPriority(commit, latestMillis));
+                && ((context.getMillis() < commit.maxWaitEndMillis && mayHaveHeldCancel(query)) || mustYield(commit))) {
+            context.schedule(query.getId(), PRIORITY_CHECK_INTERVAL_MILLIS, () -> callCatalogAfterPriority(commit));
         } else {
             callCatalogAfterPoll(commit);
         }
+    }
+
+    /** Returns whether another statement has the priority. A commit with a permit may have taken effect, and never waits. */
+    private boolean mustYield(Commit commit) {
+        Query query = commit.query;
+        return !query.isCommitting()
+                && context.getMillis() < commit.maxWaitEndMillis
+                && priorities.mustWait(
+                        query.getId(), getChange(query).plan().handle().target(), context.getMillis());
     }
 
     private boolean mayHaveHeldCancel(Query query) {
@@ -223,6 +230,11 @@ public final class ChangeCommitter {
                         "The client has not polled for %d s".formatted(MAX_POLL_AGE_MILLIS / 1000)));
                 return;
             }
+            if (mustYield(commit)) {
+                permit.completeExceptionally(
+                        new CancellationException("A statement that has lost several conflicts commits first"));
+                return;
+            }
             if (!commit.query.isCommitting()) {
                 timeLimitCheck.accept(commit.query);
             }
@@ -258,7 +270,7 @@ public final class ChangeCommitter {
             context.getLog().append(new QueryFailed(query.getId(), failure));
         }
         long maxDelayMillis = BACKOFF.getDelayMillis(commit.failedCallCount);
-        context.schedule(context.getRandom().nextLong(maxDelayMillis), () -> callCatalogAfterPoll(commit));
+        context.schedule(context.getRandom().nextLong(maxDelayMillis), () -> callCatalogAfterPriority(commit));
     }
 
     private void onTimeout(QueryId queryId) {
