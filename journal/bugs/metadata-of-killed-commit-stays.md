@@ -10,3 +10,6 @@
   directory.
 - **Cost:** One small durable write for each commit, and one listing of the change's directory for each clean-up.
 - **Test:** `ConcurrentStatementTest.cleanUpDeletesTheManifestListOfAKilledAttempt`. `KnownCleanUpIssuesTest` shows the open cases.
+- **Not built for the rest:** A record before each file would add three durable writes to every commit. Holding the files in memory until the record exists has no
+  bound in `optimize_manifests`. For a change without a snapshot, only the table's metadata log shows which attempt won, and it can be as short as one entry,
+  so the clean-up could delete a committed version that a registration uses.

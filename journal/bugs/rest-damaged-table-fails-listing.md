@@ -14,3 +14,6 @@
 - **Cost:** With such a server, the first look at the damaged table in an hour takes about 3.5 minutes, also within a DROP, and each later
   one 3 s. The library repeats a request twice instead of five times; `outage-timeout` still applies.
 - **Test:** `RestInvalidMetadataTest`, and `RestDamagedFileTest` with the real backend. `RestKnownIssuesTest` shows the open cases.
+- **Why the rest has no fix:** A status 500 without a cause is byte for byte the response of an outage, and a listing that skips tables in an outage
+  [answers wrongly](listing-drops-tables-in-outage.md). The collector cannot proceed without the verdict, since a table that is only slow
+  [may use the files](unreadable-importer-loses-files.md).

@@ -1,7 +1,10 @@
 package dev.bobbin.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import dev.bobbin.connectors.iceberg.config.IcebergConnector;
 import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
@@ -9,6 +12,7 @@ import dev.bobbin.coordinator.identity.TokenExchange;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.io.FileIdentity;
 import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.write.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +27,12 @@ import java.util.stream.Collectors;
 
 /** Claims a local deployment's own warehouses. Its clusters have new tokens at each start, so it remembers their earlier identities. */
 final class LocalClaims {
+    /**
+     * @param mount see {@link FileIdentity#mount}
+     * @param importers the catalogs of its start that may have registered or imported the files of another
+     */
+    private record EarlierIdentity(String mount, List<String> importers) {}
+
     private LocalClaims() {}
 
     /** @param coordinators the configurations of the running coordinators */
@@ -31,8 +41,12 @@ final class LocalClaims {
                 .flatMap(coordinator -> TokenExchange.readIdentity(coordinator).findName().stream())
                 .collect(Collectors.toSet());
         FileIdentity anchor = FileIdentity.createIdentity(directory.root().resolve("cluster-identities.anchor"));
-        Map<String, String> earlier = addIdentities(directory.root(), anchor, clusters);
         Configuration configuration = coordinators.getFirst();
+        Map<String, EarlierIdentity> earlier = addIdentities(directory.root(), anchor, clusters, configuration);
+        // The collector would not see the references of a missing catalog.
+        Map<String, EarlierIdentity> renewable = Maps.filterValues(
+                earlier,
+                identity -> CatalogLoader.findCatalogNames(configuration).containsAll(identity.importers()));
         Set<String> unavailableCatalogs = new HashSet<>();
         Map<String, String> databaseIds =
                 IcebergConnector.readDatabaseIds(configuration, (catalog, _) -> unavailableCatalogs.add(catalog));
@@ -50,14 +64,17 @@ final class LocalClaims {
                 isOwn = !unavailableCatalogs.contains(warehouse.catalog())
                         && (location.toRealPath().startsWith(directory.root()) || !mayHaveTables(location));
             } else if (warehouse.hasLog()) {
-                isOwn = owners.stream().anyMatch(earlier::containsKey);
+                isOwn = owners.stream().anyMatch(renewable::containsKey);
             } else {
                 // A reboot looks like a copy of the block device, which is harmless only if it includes the warehouse.
                 boolean sharesDevice = Files.getAttribute(location, "unix:dev")
                         .equals(Files.getAttribute(directory.root(), "unix:dev"));
                 Optional<String> predecessor = owners.stream()
-                        .filter(owner -> earlier.containsKey(owner) && hasSameCatalogs(owner, clusters))
-                        .filter(owner -> sharesDevice || anchor.mount().equals(earlier.get(owner)))
+                        .filter(owner -> renewable.containsKey(owner) && hasSameCatalogs(owner, clusters))
+                        .filter(owner -> sharesDevice
+                                || anchor.mount()
+                                        .equals(requireNonNull(earlier.get(owner))
+                                                .mount()))
                         .findAny();
                 predecessor.ifPresent(owner -> boundIds.putAll(claims.listDatabaseIds(location.toString(), owner)));
                 isOwn = predecessor.isPresent();
@@ -78,20 +95,32 @@ final class LocalClaims {
         }
     }
 
-    /** Returns the {@link FileIdentity#mount} of each earlier identity. A copy of the state directory has none. */
-    private static Map<String, String> addIdentities(Path root, FileIdentity anchor, Set<String> clusters)
-            throws IOException {
+    /** Returns the earlier identities. A copy of the state directory has none. Each line has a name, the importers and the mount. */
+    private static Map<String, EarlierIdentity> addIdentities(
+            Path root, FileIdentity anchor, Set<String> clusters, Configuration configuration) throws IOException {
         Path file = root.resolve("cluster-identities");
         String header = root + " " + anchor.inode();
         List<String> stored = Files.exists(file) ? Files.readAllLines(file) : List.of();
         List<String> lines = stored.indexOf(header) == 0 ? stored : List.of(header);
-        Files.write(
-                file,
-                Iterables.concat(lines, Iterables.transform(clusters, cluster -> cluster + " " + anchor.mount())));
-        return lines.stream()
+        Map<String, EarlierIdentity> earlier = lines.stream()
                 .skip(1)
                 .map(Splitter.on(' ')::splitToList)
-                .collect(Collectors.toMap(List::getFirst, List::getLast, (_, later) -> later));
+                .filter(parts -> parts.size() > 1)
+                .collect(Collectors.toMap(
+                        List::getFirst,
+                        parts -> new EarlierIdentity(parts.getLast(), parts.subList(1, parts.size() - 1)),
+                        (_, later) -> later));
+        String importers = CatalogLoader.findCatalogNames(configuration).stream()
+                .filter(name -> IcebergConnector.mayAdoptAnyFile(configuration, name)
+                        || earlier.values().stream()
+                                .anyMatch(identity -> identity.importers().contains(name)))
+                .map(name -> name + " ")
+                .collect(Collectors.joining());
+        Files.write(
+                file,
+                Iterables.concat(
+                        lines, Iterables.transform(clusters, cluster -> cluster + " " + importers + anchor.mount())));
+        return earlier;
     }
 
     /** An identity ends with a hash of its catalogs' addresses. A database at another address may be a copy. */

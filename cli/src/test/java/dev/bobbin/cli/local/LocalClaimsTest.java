@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class LocalClaimsTest {
@@ -66,6 +67,50 @@ class LocalClaimsTest {
         startDeployment();
 
         assertThat(hasClaim()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"add-files", "register-table"})
+    void aStartWithoutACatalogThatMayHaveAdoptedFilesHasNoClaim(String procedure) throws IOException {
+        addCatalog("own");
+        addCatalog("importer");
+        warehouse = root.resolve("own");
+        String key = "catalog.importer.iceberg.%s-procedure.enabled".formatted(procedure);
+        properties.put(key, "true");
+        startDeployment();
+        properties.remove(key);
+        startDeployment();
+        Map<String, String> withImporter = Map.copyOf(properties);
+
+        properties.keySet().removeIf(name -> name.startsWith("catalog.importer."));
+        startDeployment();
+        assertThat(hasClaim()).isFalse();
+        startDeployment();
+        assertThat(hasClaim()).isFalse();
+
+        properties.putAll(withImporter);
+        startDeployment();
+        assertThat(hasClaim()).isTrue();
+    }
+
+    @Test
+    void aStartWithoutAnyOtherCatalogRenewsTheClaimOfALog() throws IOException {
+        addCatalog("own");
+        warehouse = root.resolve("own");
+        startDeployment();
+
+        properties.keySet().removeIf(name -> name.startsWith("catalog.lake."));
+        startDeployment();
+
+        assertThat(hasClaim()).isTrue();
+    }
+
+    private void addCatalog(String name) throws IOException {
+        properties.put("catalog.%s.type".formatted(name), "iceberg");
+        properties.put(
+                "catalog.%s.location".formatted(name),
+                Files.createDirectory(root.resolve(name)).toString());
+        LocalWarehouses.addWarehouseIds(new StateDirectory(root), properties, true);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.bobbin.connectors.iceberg.config;
 
 import dev.bobbin.connectors.iceberg.backup.CatalogBackup;
+import dev.bobbin.connectors.iceberg.catalog.CatalogOptions;
 import dev.bobbin.connectors.iceberg.catalog.WritableIcebergCatalog;
 import dev.bobbin.connectors.iceberg.deletion.IcebergCollector;
 import dev.bobbin.connectors.iceberg.deletion.OtherCatalogs;
@@ -92,6 +93,13 @@ public final class IcebergConnector implements Connector {
                         new CatalogSettings(new CatalogConfig(name, configuration), MountChecks.NONE).getIdentity())
                 .filter(identity -> !identity.listIdFiles().isEmpty())
                 .toList();
+    }
+
+    /** Returns whether statements may give the catalog {@code name} files at any location. */
+    public static boolean mayAdoptAnyFile(Configuration configuration, String name) {
+        CatalogConfig config = new CatalogConfig(name, configuration);
+        return config.getValue(CatalogOptions.REGISTER_TABLE_ENABLED)
+                || config.getValue(CatalogOptions.ADD_FILES_ENABLED);
     }
 
     /** The backup refuses a catalog that does not exist yet, which is how an empty mount point looks. */

@@ -1,0 +1,11 @@
+# `up` renewed a claim although a catalog that shares its files was missing
+
+- **Found by:** An independent tester of the operator's tools, as a lead.
+- **Symptom:** One `up` without `--config` claimed the default warehouse again. A `DROP` there then deleted files that the omitted catalog had registered or
+  imported, although no operator had made a claim.
+- **Cause:** For the type `iceberg`, the renewal asked only whether an earlier start had made the claim.
+- **Fix:** Each start records its catalogs that have, or have had, `register_table` or `add_files` enabled. A claim is renewed only if those of its start are present.
+- **Not built:** Requiring every earlier catalog would stop the collector of each user who has once tried a catalog. What other engines register in an omitted
+  catalog therefore stays [unprotected](registration-in-invisible-catalog.md).
+- **Cost:** After such a catalog is removed or renamed for good, the warehouses need one `warehouse claim`.
+- **Test:** `LocalClaimsTest.aStartWithoutACatalogThatMayHaveAdoptedFilesHasNoClaim`.
