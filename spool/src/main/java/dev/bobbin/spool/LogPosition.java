@@ -7,7 +7,7 @@ import java.util.Comparator;
  *
  * @param logId identifies the log, and is higher for a log that was created later; 0 before the first contact with a leader
  * @param term the highest term of a command
- * @param sequence the highest number of committed entries that a leader has reported
+ * @param sequence the highest number of a committed entry that a leader has reported
  */
 public record LogPosition(long logId, long term, long sequence) implements Comparable<LogPosition> {
     public static final LogPosition INITIAL = new LogPosition(0, 0, 0);

@@ -48,7 +48,7 @@ public sealed interface SpoolControlMessage {
     record ListInventory(long term) implements Command {}
 
     /**
-     * Names the number of committed log entries, so that the node can show a later leader that it has lost some. It is the first
+     * Names the last committed log entry, so that the node can show a later leader that it has lost some. It is the first
      * command of a leader. A node without a log ID adopts {@code logId}, and a node with another one ignores the command.
      */
     record RecordLogSequence(long term, long logId, long logSequence) implements Command {}

@@ -87,7 +87,7 @@ public final class ClusterState {
     /** An immutable copy, which shares the state's immutable parts. */
     public record Snapshot(
             long logId,
-            long sequence,
+            List<LogSequence.TermRange> termRanges,
             long epochMillis,
             @Nullable LeaderElected leader,
             List<Query.Snapshot> queries,
@@ -116,7 +116,7 @@ public final class ClusterState {
     private @Nullable LeaderElected leader;
     private boolean clusterDraining;
     private long logId;
-    private long sequence;
+    private LogSequence sequence = new LogSequence(List.of());
     private long latestEpochMillis;
     private long historyTaskCount;
 
@@ -124,7 +124,7 @@ public final class ClusterState {
 
     public ClusterState(Snapshot snapshot) {
         logId = snapshot.logId();
-        sequence = snapshot.sequence();
+        sequence = new LogSequence(snapshot.termRanges());
         latestEpochMillis = snapshot.epochMillis();
         leader = snapshot.leader();
         snapshot.queries().forEach(query -> queries.put(query.registration().queryId(), new Query(query)));
@@ -142,7 +142,7 @@ public final class ClusterState {
     public Snapshot createSnapshot() {
         return new Snapshot(
                 logId,
-                sequence,
+                sequence.listRanges(),
                 latestEpochMillis,
                 leader,
                 queries.values().stream().map(Query::createSnapshot).toList(),
@@ -157,13 +157,14 @@ public final class ClusterState {
     }
 
     public EntryEffects apply(LogEntry entry) {
-        if (sequence++ == 0) {
+        if (getSequence() == 0) {
             logId = entry.epochMillis();
         }
+        sequence.addEntry(entry.term(), entry.epochMillis() - logId);
         latestEpochMillis = entry.epochMillis();
         EntryEffects effects = new EntryEffects();
         TaskTransitions transitions =
-                new TaskTransitions(spoolNodes, knownWorkers, sequence, entry.epochMillis(), effects);
+                new TaskTransitions(spoolNodes, knownWorkers, getSequence(), entry.epochMillis(), effects);
         for (LogRecord record : entry.records()) {
             if (record instanceof QueryRecord queryRecord) {
                 QueryId queryId = record instanceof LogRecord.AttemptRecord
@@ -187,9 +188,14 @@ public final class ClusterState {
         return logId;
     }
 
-    /** Returns the number of entries applied. */
+    /** Returns the {@link LogSequence} number of the last entry applied. */
     public long getSequence() {
-        return sequence;
+        return sequence.getLast();
+    }
+
+    /** Returns whether a leader of {@code maxTerm} or an earlier term has committed the entry {@code entrySequence} of this log. */
+    public boolean containsEntry(long maxTerm, long entrySequence) {
+        return sequence.containsEntry(maxTerm, entrySequence);
     }
 
     /** Returns the time of the last entry applied. */

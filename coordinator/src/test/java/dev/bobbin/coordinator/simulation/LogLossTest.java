@@ -11,6 +11,8 @@ import dev.bobbin.spool.LogPosition;
 import dev.bobbin.testing.ExpectedFailure;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the leader concludes from the log positions of the spool nodes. */
 class LogLossTest {
@@ -150,6 +152,77 @@ class LogLossTest {
         cluster.events.schedule(500, () -> cluster.workers.forEach(SimulatedWorker::start));
 
         assertLossIsDetectedAfterCrash(entryCount);
+    }
+
+    /** @param lostTermCount the lost elections, whose term numbers the shortened log uses again */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 2", "true, 0", "true, 2"})
+    void refusalOutlastsFailoversAfterWhichTheLogIsLongerThanTheLostOne(
+            boolean workersAreWitnesses, int lostTermCount) {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 600_000));
+        cluster.events.runFor(5000);
+        if (workersAreWitnesses) {
+            cluster.spoolNodes.forEach(node -> node.crash(true));
+            cluster.events.runFor(5000);
+        }
+        int entryCount = cluster.log.entries.size();
+        restartLeader(lostTermCount);
+        awaitRegistration();
+        cluster.log.rollBack(entryCount);
+        cluster.runUntilDone(client);
+
+        restartLeader(10);
+
+        assertThat(cluster.getLeaderStatus().unavailableReason()).contains("COORDINATOR_LOG_LOST");
+        acceptLoss();
+        assertThat(cluster.getLeaderStatus().unavailableReason()).isNull();
+    }
+
+    @Test
+    void lossIsDetectedByNodesThatReturnAfterAFailover() {
+        assertLateNodesDetectLoss(0);
+    }
+
+    @Test
+    void lossOfAnElectionIsDetectedByNodesThatReturnAfterTheLogHasOutgrownIt() {
+        assertLateNodesDetectLoss(1);
+    }
+
+    private void assertLateNodesDetectLoss(int lostTermCount) {
+        cluster.events.runFor(5000);
+        int entryCount = cluster.log.entries.size();
+        restartLeader(lostTermCount);
+        awaitRegistration();
+        cluster.spoolNodes.forEach(node -> node.crash(true));
+        cluster.log.rollBack(entryCount);
+        cluster.events.runFor(5000);
+        for (int index = 0; index < 20; index++) {
+            awaitRegistration();
+        }
+        restartLeader(1);
+
+        cluster.spoolNodes.forEach(SimulatedSpoolNode::start);
+        cluster.events.runFor(5000);
+
+        assertThat(cluster.getLeaderStatus().unavailableReason()).contains("COORDINATOR_LOG_LOST");
+    }
+
+    private void restartLeader(int restartCount) {
+        for (int index = 0; index < restartCount; index++) {
+            SimulatedCoordinator leader = cluster.log.getLeader();
+            leader.crash(true);
+            cluster.events.runFor(500);
+            leader.start();
+            cluster.events.runFor(5000);
+        }
+    }
+
+    private void acceptLoss() {
+        cluster.workers.forEach(worker -> worker.crash(true));
+        cluster.spoolNodes.forEach(node -> node.crash(true));
+        cluster.spoolNodes.forEach(SimulatedSpoolNode::wipeDisk);
+        cluster.getProcesses().forEach(SimulatedProcess::start);
+        cluster.events.runFor(5000);
     }
 
     @Test

@@ -37,10 +37,7 @@ public final class LogLossDetector {
     private final LiveQueries queries;
     private final SpoolNodes nodes;
 
-    /** The sequence of this term's first entry. */
-    private final long electionSequence;
-
-    /** The connections of the nodes that have another log ID, or a higher term or log sequence. */
+    /** The connections of the nodes that have another log ID, a higher term, or a sequence that the log lacks. */
     private final Set<Peer<?>> disagreeingPeers = new HashSet<>();
 
     /** The reports of those nodes, once a later commit has proved that this leader is not deposed. */
@@ -52,7 +49,6 @@ public final class LogLossDetector {
         this.context = context;
         this.queries = queries;
         this.nodes = nodes;
-        this.electionSequence = context.getState().getSequence();
     }
 
     public void publishSequence() {
@@ -121,13 +117,16 @@ public final class LogLossDetector {
             return Optional.of(
                     "belongs to the log %d, but the leader has the log %d".formatted(position.logId(), logId));
         }
-        long maxSequence = position.term() < context.getTerm()
-                ? electionSequence - 1
-                : context.getState().getSequence();
-        return position.term() <= context.getTerm() && position.sequence() <= maxSequence
+        return position.term() <= context.getTerm()
+                        && context.getState().containsEntry(position.term(), position.sequence())
                 ? Optional.empty()
-                : Optional.of("has seen term %d and %d log entries, but the leader of term %d was elected with %d"
-                        .formatted(position.term(), position.sequence(), context.getTerm(), electionSequence - 1));
+                : Optional.of("has seen term %d and the entry %d, but the leader of term %d lacks one of them"
+                        .formatted(position.term(), position.sequence(), context.getTerm()));
+    }
+
+    /** A node that is sent the present sequence would forget the one that proves the loss. */
+    boolean hasDisagreeingPeer() {
+        return !disagreeingPeers.isEmpty();
     }
 
     public void onDisconnect(Peer<?> peer) {

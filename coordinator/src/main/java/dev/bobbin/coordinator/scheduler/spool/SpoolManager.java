@@ -73,7 +73,7 @@ public final class SpoolManager {
                 readFailures,
                 new RepairDelayPolicy(context.getSettings().repairDelayMillis(), queries, nodes));
         this.logLossDetector = new LogLossDetector(context, queries, nodes);
-        this.workerWitnesses = new WorkerWitnesses(context, workers);
+        this.workerWitnesses = new WorkerWitnesses(context, workers, logLossDetector);
         this.logWitnesses = new LogWitnesses(context, nodes, logLossDetector, workerWitnesses);
         this.lostNodeRemover = new LostNodeRemover(context, nodes);
     }

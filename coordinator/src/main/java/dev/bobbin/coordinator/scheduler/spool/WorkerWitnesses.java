@@ -19,9 +19,11 @@ final class WorkerWitnesses {
 
     private final LeaderContext context;
     private final WorkerPool workers;
+    private final LogLossDetector detector;
     private final Queue<Waiter> waiters = new ArrayDeque<>();
 
-    WorkerWitnesses(LeaderContext context, WorkerPool workers) {
+    WorkerWitnesses(LeaderContext context, WorkerPool workers, LogLossDetector detector) {
+        this.detector = detector;
         this.context = context;
         this.workers = workers;
     }
@@ -34,7 +36,7 @@ final class WorkerWitnesses {
                 .filter(worker -> !worker.isSuspected())
                 .limit(WITNESS_COUNT)
                 .toList();
-        if (witnesses.isEmpty()) {
+        if (witnesses.isEmpty() || detector.hasDisagreeingPeer()) {
             releaseWaiters(sequence);
             return;
         }
