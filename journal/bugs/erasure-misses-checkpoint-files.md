@@ -14,6 +14,9 @@
   confirms `denied-listings`. A marker from the planning was rejected, since it costs each write a request, and stays after `EXPLAIN` or a failed planning.
   A purge beside a write that began before the erasure fails, and must be repeated. The tests are `anErasureFailsIfAnEarlierWriteCreatesItsFirstFileAfterIt`
   and `aPurgeThatMayNotLookForOpenWritesFailsUntilItIsConfirmed`, which replaces one that asserted only the warning.
+- **A dropped table's own directory:** An independent tester found that the purge skipped the check there, although the collector keeps each write that has a
+  file from after the drop. The check now covers those writes (`thePurgeOfADroppedTableInItsOwnDirectoryFailsWhileAWriteHasLaterFiles`). It first took the files
+  that another catalog had committed for open writes, and now excludes the keys in the table's later versions.
 - **Cost:** A purge lists the data directory and reads the ledger for each write. The files still stay: until `kill_query` or the checkpoint's
   end, or in an emptied cluster until an operator deletes them.
 - **Test:** `IncompleteEvidenceTest.anErasureFailsWhileTheFilesOfAnEarlierWriteStay`, which replaces an expected failure that required the deletion,

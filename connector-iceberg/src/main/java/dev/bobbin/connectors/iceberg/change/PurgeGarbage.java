@@ -68,10 +68,11 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
                         .listDrops(purge)
                         .forEach((location, dropTime) -> MetadataFiles.findMetadata(
                                         new StorageFileIo(storage), location)
-                                .filter(table -> TableDefinitions.findOwnedDirectory(table)
-                                        .isEmpty())
                                 .ifPresent(table -> checkNoneIsEarlier(
-                                        listOpenWriteFiles(table, collector, metastore, recorder, warnings),
+                                        selectKeptFiles(
+                                                listOpenWriteFiles(table, collector, metastore, recorder, warnings),
+                                                table,
+                                                dropTime),
                                         dropTime,
                                         metastore))));
         warnings.addAll(collector.purgeGarbage(purge));
@@ -85,6 +86,19 @@ public record PurgeGarbage(IcebergCollector.Purge purge) implements CatalogChang
                     warnings.addAll(GarbageRecorder.describeKeptFiles(files.keySet(), OPEN_WRITE_REASON));
                 }));
         return warnings;
+    }
+
+    /** In a dropped table's own directory, the collector keeps only the writes that have a file from after the drop. */
+    private static Map<String, Instant> selectKeptFiles(
+            Map<String, Instant> files, TableMetadata dropped, Instant dropTime) {
+        Set<String> laterKeys = IcebergLocations.getWriteKeys(
+                Maps.filterValues(files, dropTime::isBefore).keySet());
+        return TableDefinitions.findOwnedDirectory(dropped).isEmpty()
+                ? files
+                : Maps.filterKeys(
+                        files,
+                        file -> laterKeys.contains(
+                                IcebergLocations.findWriteKey(file).orElseThrow()));
     }
 
     /** A write can create its first file long after it has read its rows, so its start snapshot must not be erased either. */

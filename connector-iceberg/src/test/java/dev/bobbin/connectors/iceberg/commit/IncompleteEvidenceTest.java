@@ -380,6 +380,26 @@ class IncompleteEvidenceTest extends CatalogFixture {
         assertThat(Lakehouse.listFiles(location, ".parquet")).isEmpty();
     }
 
+    /** The collector deletes the other files in a table's own directory. */
+    @Test
+    void thePurgeOfADroppedTableInItsOwnDirectoryFailsWhileAWriteHasLaterFiles() throws IOException {
+        Path location = Path.of(IcebergLocations.normalize(getMetadata("t").location()));
+        var _ = first.prepareInsert("t", createRows(4, 5));
+        setOlderTime(location);
+        Write insert = first.prepareInsert("t", createRows(5, 6));
+        first.commit(first.prepareDrop("t"), LEADER);
+        for (Path file :
+                Lakehouse.listFiles(location.resolve("data/" + insert.handle().idempotencyKey()), "")) {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(10)));
+        }
+
+        assertRejected(() -> first.purgeGarbage("t"), ConnectorErrorCode.PURGE_INCOMPLETE);
+        first.catalog().cleanUp(insert.handle(), List.of(), false);
+
+        assertThat(first.purgeGarbage("t")).isEmpty();
+        assertThat(Lakehouse.listFiles(warehouse, ".parquet")).isEmpty();
+    }
+
     @Test
     void thePurgeOfADroppedTableFailsWhileTheFilesOfAnEarlierWriteStay() throws IOException {
         String location = warehouse.resolve("s/named").toString();
