@@ -6,6 +6,8 @@ import static dev.bobbin.planner.syntax.SemanticErrors.createNotSupportedError;
 
 import com.google.common.collect.Lists;
 import dev.bobbin.core.error.Texts;
+import dev.bobbin.plan.PlannedChange;
+import dev.bobbin.plan.node.ChangeHandle;
 import dev.bobbin.planner.analyzer.change.RowChangeAnalyzer;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
@@ -84,7 +86,7 @@ final class TableProcedures {
                 new ProcedureArguments(node.getArguments(), procedure.parameters(), node, context);
         Function<String, ProcedureCall> createCall = key -> createCall(key, target, arguments, node, context);
         if (procedure instanceof Procedure.TableMaintenance maintenance) {
-            return targets.planDefinitionChange(EXECUTE, createCall.andThen(maintenance.begin()));
+            return planChange(EXECUTE, target, targets.begin(createCall.andThen(maintenance.begin())), context);
         }
         RowChangeAnalyzer analyzer = new RowChangeAnalyzer(target.name(), null, node, context);
         RowChangeAnalyzer.Result selected = analyzer.analyzeDelete(node.getWhere());
@@ -94,8 +96,7 @@ final class TableProcedures {
         Compaction compaction = targets.begin(key -> ((Procedure.TableRewrite) procedure)
                 .begin()
                 .apply(createCall.apply(key), analyzer.getTable(), selected.filter()));
-        return WritePlanner.of(compaction.write(), EXECUTE, false, context)
-                .planAppend(RowChangeAnalyzer.analyzeScan(target.name(), compaction.source(), context));
+        return planCompaction(EXECUTE, target, compaction, context);
     }
 
     private static Procedure.SystemCall getSystemCall(TableName name, Call node, AnalysisContext context) {
@@ -123,8 +124,25 @@ final class TableProcedures {
         Target target = procedure.requiresTable()
                 ? targets.resolveExistingTable(table, "Maintaining")
                 : targets.resolveRelation(table);
-        return targets.planDefinitionChange(
-                "CALL", key -> procedure.begin().apply(createCall(key, target, arguments, node, context)));
+        return planChange(
+                "CALL",
+                target,
+                targets.begin(key -> procedure.begin().apply(createCall(key, target, arguments, node, context))),
+                context);
+    }
+
+    private static PlannedStatement planChange(
+            String updateType, Target target, ChangeHandle change, AnalysisContext context) {
+        return target.catalog()
+                .findRowCopy(context.getSession(), change)
+                .map(copy -> planCompaction(updateType, target, copy, context))
+                .orElseGet(() -> new PlannedStatement.Change(new PlannedChange(change, updateType, false)));
+    }
+
+    private static PlannedStatement planCompaction(
+            String updateType, Target target, Compaction compaction, AnalysisContext context) {
+        return WritePlanner.of(compaction.write(), updateType, false, context)
+                .planAppend(RowChangeAnalyzer.analyzeScan(target.name(), compaction.source(), context));
     }
 
     private static ProcedureCall createCall(

@@ -2,6 +2,7 @@ package dev.bobbin.spi.write;
 
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
@@ -130,6 +131,11 @@ public interface WritableCatalog extends Catalog {
     /** Returns a change of rows that stores {@code clientKey} with its commit, and has no effect if the table has the key already. */
     default ChangeHandle addClientKey(ChangeHandle change, ClientKey clientKey) {
         throw createUnsupportedError("idempotency_key");
+    }
+
+    /** Returns the rows that tasks must write before the commit of {@code change}, which a {@link Procedure} has begun. */
+    default Optional<Compaction> findRowCopy(Session session, ChangeHandle change) {
+        return Optional.empty();
     }
 
     /**

@@ -116,7 +116,6 @@ class AdoptionTest {
             a decimal(9, 3) | SELECT 1.5 AS a | "" | has the type decimal(2,1)
             a array(row(b date)) | SELECT [{'b': 1}] AS a | "" | has the type integer
             a uuid | SELECT 'text'::blob AS a | "" | has the type varbinary
-            a timestamp(6) | SELECT TIMESTAMP_MS '2024-01-01' AS a | "" | in milliseconds
             a integer NOT NULL | SELECT NULL::int AS a | "" | may have a NULL
             a integer, b integer NOT NULL | SELECT 1 AS a | "" | has no value
             a integer | SELECT 1 AS b | "" | none of the table's columns
@@ -129,6 +128,46 @@ class AdoptionTest {
                 "ALTER TABLE t EXECUTE add_files('%s', 'PARQUET')".formatted(writeFiles("a.parquet", rows, options)),
                 "FILE_SCHEMA_MISMATCH",
                 problem);
+    }
+
+    /** Spark would read the milliseconds of a file that the table refers to as microseconds. */
+    @Test
+    void copiesOnlyTheFilesWithTimestampsInMilliseconds() throws Exception {
+        String rows =
+                "SELECT i AS \"Id\", time, {'Times': [time]} AS nested FROM (SELECT i, (TIMESTAMP '2024-01-01' + INTERVAL (i) SECOND)::%s AS time FROM range(5000) t(i))";
+        for (int part = 0; part < 3; part++) {
+            Files.createDirectories(root.resolve("files/s/t/part=" + part));
+            writeFiles(
+                    "t/part=%d/a.parquet".formatted(part),
+                    rows.formatted(part == 0 ? "TIMESTAMP" : "TIMESTAMP_MS"),
+                    ", ROW_GROUP_SIZE 2048");
+        }
+        sql.execute("CALL system.migrate('s', 't')");
+        sql.assertRows("TABLE t", "TABLE hive.s.t");
+        String referencedParts = "SELECT DISTINCT part FROM %s WHERE \"$path\" IN (SELECT \"$path\" FROM hive.s.t)";
+        sql.assertRows(referencedParts.formatted("t"), "VALUES 0");
+
+        sql.execute("CREATE TABLE u WITH (partitioning = ARRAY['part']) AS TABLE t WITH NO DATA");
+        String template = "ALTER TABLE u EXECUTE add_files_from_table('s', 't', map(ARRAY['part'], ARRAY['%d']))";
+        for (int part = 2; part >= 0; part--) {
+            sql.execute(template.formatted(part));
+            sql.assertFails(template.formatted(part), "ALREADY_EXISTS", "part=" + part);
+        }
+        sql.assertRows("TABLE u", "TABLE hive.s.t");
+        sql.assertRows(referencedParts.formatted("u"), "VALUES 0");
+    }
+
+    @Test
+    void addsACopyOfAFileOnce() throws SQLException {
+        Path file = writeFiles("a.parquet", "SELECT TIMESTAMP_MS '2024-01-01 00:00:00.001' AS a", "");
+        sql.execute("CREATE TABLE t (b varchar, a timestamp(6))");
+        String addition = "ALTER TABLE t EXECUTE add_files('%s', 'PARQUET')".formatted(file);
+        sql.execute(addition);
+        sql.assertFails(addition, "ALREADY_EXISTS", file.toString());
+        sql.assertRows("TABLE t", "VALUES (NULL, TIMESTAMP '2024-01-01 00:00:00.001000')");
+        sql.execute("DELETE FROM t");
+        sql.execute(addition);
+        sql.assertRows("SELECT count(*) FROM t", "VALUES 1");
     }
 
     @Test

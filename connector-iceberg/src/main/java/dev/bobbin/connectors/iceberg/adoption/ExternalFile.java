@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.adoption;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.scan.RowGroupMetrics;
 import dev.bobbin.core.type.Column;
@@ -37,8 +38,14 @@ import org.jspecify.annotations.Nullable;
  * A data file that a table refers to without having written it. The log holds it without metrics, so each commit attempt reads its footer.
  *
  * @param partition one value for each field of the partition spec
+ * @param copiedRowCount 0 unless other engines would misread the file, so that the import's tasks copy its rows and the table does not refer to it
  */
-public record ExternalFile(FileEntry entry, List<Value> partition) {
+public record ExternalFile(FileEntry entry, List<Value> partition, long copiedRowCount) {
+    @JsonIgnore
+    public boolean isCopied() {
+        return copiedRowCount > 0;
+    }
+
     /** Reads the footers of {@code files} in parallel, and passes the schema of each to {@code schemaSink} on any thread. */
     public static List<DataFile> describeFiles(
             FileStorage storage,

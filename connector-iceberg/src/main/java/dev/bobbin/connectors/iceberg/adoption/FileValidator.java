@@ -13,6 +13,7 @@ import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetField;
+import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.table.ColumnarFile;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.scan.ColumnRange;
@@ -62,7 +63,19 @@ record FileValidator(TableMetadata table, NameMapping mapping, List<Column> sour
                 file.entry(),
                 table.spec().fields().stream()
                         .map(field -> getPartitionValue(field, constants))
-                        .toList());
+                        .toList(),
+                isParquet() && hasMilliseconds()
+                        ? file.footer().rowGroups().stream()
+                                .mapToLong(ParquetFooter.RowGroup::rowCount)
+                                .sum()
+                        : 0);
+    }
+
+    /** Iceberg has no timestamps in milliseconds, and Spark reads them as microseconds. */
+    private boolean hasMilliseconds() {
+        return streamTableFields(file.footer().schema(), table.schema().asStruct())
+                .flatMap(ParquetField::getLeaves)
+                .anyMatch(leaf -> leaf.getType() instanceof TimestampType timestamp && timestamp.precision() < 6);
     }
 
     /** Returns the fields of {@code stored} that {@code type} has too, and those of nested rows. */
@@ -198,12 +211,6 @@ record FileValidator(TableMetadata table, NameMapping mapping, List<Column> sour
                         name,
                         stored.getType(),
                         column.type());
-                checkCondition(
-                        !(isParquet()
-                                && stored.getType() instanceof TimestampType timestamp
-                                && timestamp.precision() < 6),
-                        "'%s' has timestamps in milliseconds, which other engines would read as microseconds. Copy the rows with INSERT",
-                        name);
             }
         }
     }

@@ -49,7 +49,7 @@ import java.util.function.Function;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 
-/** The procedures that make a catalog refer to existing tables and files. They copy no data and claim no directory. */
+/** The procedures that make a catalog refer to existing tables and files. They claim no directory, and copy only the files that other engines would misread. */
 record AdoptionProcedures(WritableIcebergCatalog catalog, GarbageRecorder garbage, CatalogOptions options) {
     private static final String CATALOG_NAME = "catalog_name";
     private static final String SCHEMA_NAME = "schema_name";
@@ -206,16 +206,17 @@ record AdoptionProcedures(WritableIcebergCatalog catalog, GarbageRecorder garbag
     }
 
     private ChangeHandle beginAppend(ProcedureCall call, Function<TableMetadata, FileSource> listSource) {
-        return catalog.beginTableChange(
-                call.key(),
-                call.schema(),
-                call.table(),
-                (identity, base) -> new AddFiles(
-                        identity,
-                        IcebergLocations.getWriteDirectory(base, call.key()),
-                        base.currentSchemaId(),
-                        base.defaultSpecId(),
-                        validateFiles(listSource.apply(base), base)));
+        return catalog.beginTableChange(call.key(), call.schema(), call.table(), (identity, base) -> {
+            AddFiles addition = new AddFiles(
+                    identity,
+                    IcebergLocations.getWriteDirectory(base, call.key()),
+                    FileLayout.of(base),
+                    base.currentSchemaId(),
+                    base.defaultSpecId(),
+                    validateFiles(listSource.apply(base), base));
+            catalog.createMarker(addition);
+            return addition;
+        });
     }
 
     private List<ExternalFile> validateFiles(FileSource source, TableMetadata target) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.bobbin.connectors.iceberg.CatalogCalls;
 import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
+import dev.bobbin.connectors.iceberg.adoption.CopiedFiles;
 import dev.bobbin.connectors.iceberg.change.AlterTable;
 import dev.bobbin.connectors.iceberg.change.CatalogChange;
 import dev.bobbin.connectors.iceberg.change.CatalogChecks;
@@ -51,6 +52,7 @@ import dev.bobbin.connectors.iceberg.schema.References;
 import dev.bobbin.connectors.iceberg.schema.SortFields;
 import dev.bobbin.connectors.iceberg.schema.StoredProperties;
 import dev.bobbin.connectors.iceberg.schema.TableDefinitions;
+import dev.bobbin.connectors.iceberg.writer.CopyWriter;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
 import dev.bobbin.connectors.iceberg.writer.IcebergWriter;
 import dev.bobbin.connectors.iceberg.writer.RowChangeWriter;
@@ -59,12 +61,16 @@ import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.serialization.RecordCodec;
+import dev.bobbin.core.session.Session;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.S3Storage;
 import dev.bobbin.formats.footer.FooterCache;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.node.ChangeHandle;
+import dev.bobbin.plan.node.TableHandle;
+import dev.bobbin.spi.ColumnDefinition;
+import dev.bobbin.spi.HiddenColumns;
 import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.StoredTable;
 import dev.bobbin.spi.Table;
@@ -85,6 +91,7 @@ import dev.bobbin.spi.write.TableWriter;
 import dev.bobbin.spi.write.WritableCatalog;
 import dev.bobbin.spi.write.WritePlan;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -237,13 +244,18 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
                         FileLayout.of(base)));
     }
 
+    /** Precedes the tasks and the commit of {@code change}. */
+    void createMarker(FileWrite change) {
+        checkSupported(change);
+        visibility.createMarker(change.directory());
+    }
+
     WritePlan createPlan(String key, TableMetadata table, FileWrite change) {
         if (table.schema().columns().stream().anyMatch(field -> field.writeDefault() != null)) {
             throw IcebergTypes.createUnsupportedError("writes to columns that have default values");
         }
         TableDefinitions.checkWritable(table);
-        checkSupported(change);
-        visibility.createMarker(change.directory());
+        createMarker(change);
         return new WritePlan(
                 createHandle(key, change.table().name(), change),
                 TableDefinitions.describeColumns(change.layout().getFileSchema()),
@@ -517,6 +529,23 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
     }
 
     @Override
+    public Optional<Compaction> findRowCopy(Session session, ChangeHandle change) {
+        if (!(decodePayload(change).change() instanceof FileWrite write)
+                || write.listCopiedFiles().isEmpty()) {
+            return Optional.empty();
+        }
+        CopiedFiles source = new CopiedFiles(change.idempotencyKey(), write.layout(), write.listCopiedFiles());
+        List<ColumnDefinition> columns =
+                new ArrayList<>(TableDefinitions.describeColumns(write.layout().getSchema()));
+        columns.add(new ColumnDefinition(HiddenColumns.PATH.name(), HiddenColumns.PATH.type(), true, null));
+        QualifiedName name = write.table().name();
+        TableHandle handle = new TableHandle(
+                calls.catalog(), name.schema(), name.name(), RecordCodec.encode(source.createDescriptor()));
+        return Optional.of(new Compaction(
+                new WritePlan(change, columns, List.of(), List.of()), new StoredTable(handle, source, session)));
+    }
+
+    @Override
     public TableWriter openWriter(ChangeHandle change, long memoryLimitBytes) {
         CatalogChange decoded = decodePayload(change).change();
         if (!(decoded instanceof FileWrite write)) {
@@ -525,6 +554,10 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
         identity.checkDirectory();
         prepareFileAccess(write);
         visibility.checkMarker(write.directory());
+        if (!write.listCopiedFiles().isEmpty()) {
+            return new CopyWriter(
+                    tag -> new IcebergWriter(storage, write.getFilePrefix() + tag, write.layout(), memoryLimitBytes));
+        }
         return write instanceof ChangeRows
                 ? new RowChangeWriter(storage, write.getFilePrefix(), write.layout(), memoryLimitBytes)
                 : new IcebergWriter(storage, write.getFilePrefix(), write.layout(), memoryLimitBytes);

@@ -43,15 +43,23 @@ public record CommitAttempt(
         return staged.addSnapshot(append, base, key, getOutcome());
     }
 
-    /** Like {@link #appendFiles}, for files that no task has written. */
+    /** Like {@link #appendFiles}, for imported files. Tasks have written only the rows of the copied ones. */
     CommitDecision appendExternalFiles(
             QualifiedName name, @Nullable TableMetadata base, TableMetadata start, List<ExternalFile> externalFiles) {
+        if (WrittenFile.countChangedRows(files)
+                != externalFiles.stream()
+                        .mapToLong(ExternalFile::copiedRowCount)
+                        .sum()) {
+            throw new BobbinException(
+                    StandardErrorCode.TRANSACTION_CONFLICT,
+                    "The source changed during the statement: its files have other row counts");
+        }
         SetMultimap<Integer, String> spellings = Multimaps.synchronizedSetMultimap(TreeMultimap.create());
         List<DataFile> dataFiles;
         try {
             dataFiles = ExternalFile.describeFiles(
                     garbage.storage(),
-                    externalFiles,
+                    externalFiles.stream().filter(file -> !file.isCopied()).toList(),
                     start,
                     schema -> ImportMappings.collectSpellings(
                             schema, start.schema().asStruct(), spellings));
@@ -67,12 +75,14 @@ public record CommitAttempt(
                 name, ImportMappings.addSpellings(ImportMappings.ensureMapping(start), spellings), newFiles);
         AppendFiles append = staged.getTable().newAppend();
         dataFiles.forEach(append::appendFile);
+        files.forEach(file -> append.appendFile(file.toDataFile(start.spec())));
         return staged.addSnapshot(
                 append,
                 base,
                 key,
                 ChangeOutcome.ofRows(
-                        dataFiles.stream().mapToLong(DataFile::recordCount).sum(), null));
+                        dataFiles.stream().mapToLong(DataFile::recordCount).sum() + WrittenFile.countChangedRows(files),
+                        WrittenFile.computeDigest(files)));
     }
 
     ChangeOutcome getOutcome() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownsLocation whether no other table can have files in {@code location}
  * @param readSchemaId the schema of the replaced table if the rows are computed from that table, and otherwise null
- * @param externalFiles the files of a table that no task writes
+ * @param externalFiles the files of an imported table
  */
 public record CreateTable(
         TableIdentity table,

@@ -1,7 +1,9 @@
 package dev.bobbin.connectors.iceberg.change;
 
+import dev.bobbin.connectors.iceberg.adoption.ExternalFile;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
 import dev.bobbin.connectors.iceberg.writer.FileLayout;
+import java.util.List;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -9,8 +11,19 @@ import org.apache.iceberg.types.CheckCompatibility;
 import org.apache.iceberg.types.TypeUtil;
 
 /** A change whose tasks write files. */
-public sealed interface FileWrite extends SnapshotChange permits CreateTable, InsertRows, ChangeRows, RewriteFiles {
+public sealed interface FileWrite extends SnapshotChange
+        permits AddFiles, CreateTable, InsertRows, ChangeRows, RewriteFiles {
     FileLayout layout();
+
+    /** Returns the imported files whose rows the tasks write. */
+    default List<ExternalFile> listCopiedFiles() {
+        List<ExternalFile> files = switch (this) {
+            case AddFiles addition -> addition.files();
+            case CreateTable creation -> creation.externalFiles();
+            case InsertRows _, ChangeRows _, RewriteFiles _ -> List.of();
+        };
+        return files.stream().filter(ExternalFile::isCopied).toList();
+    }
 
     /** Returns the start of the location of each file that the tasks write. */
     default String getFilePrefix() {

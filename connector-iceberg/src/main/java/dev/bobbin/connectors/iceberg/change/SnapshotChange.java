@@ -1,8 +1,7 @@
 package dev.bobbin.connectors.iceberg.change;
 
 /** A change that adds one snapshot, whose summary has the change's key and row count. */
-public sealed interface SnapshotChange extends TableChange
-        permits FileWrite, AddFiles, OptimizeManifests, DeleteWholeFiles {
+public sealed interface SnapshotChange extends TableChange permits FileWrite, OptimizeManifests, DeleteWholeFiles {
     String ROW_COUNT_PROPERTY = "bobbin.row-count";
 
     String FILES_DIGEST_PROPERTY = "bobbin.files-digest";
