@@ -151,4 +151,14 @@ class ExportTest {
                 "NOT_SUPPORTED",
                 "fraction of a nanosecond");
     }
+
+    @Test
+    void neverRoundsATimestamp() {
+        sql.execute("CREATE TABLE t AS SELECT TIMESTAMP '2024-01-01 00:00:00.000000001000' AS a");
+        sql.assertRows("TABLE t", "VALUES TIMESTAMP '2024-01-01 00:00:00.000000001'");
+        sql.assertFails(
+                "CREATE TABLE u AS SELECT TIMESTAMP '2024-12-31 23:59:59.9999999999' AS a",
+                "NOT_SUPPORTED",
+                "fraction of a nanosecond");
+    }
 }

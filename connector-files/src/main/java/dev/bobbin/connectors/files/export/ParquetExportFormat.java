@@ -121,7 +121,7 @@ record ParquetExportFormat(List<Column> columns, String codec) implements Export
             case DecimalType _ -> type;
             case VarcharType _, CharType _ -> VarcharType.VARCHAR;
             case TimeType time when !time.withZone() -> new TimeType(Math.max(time.precision(), 6), false);
-            case TimestampType timestamp -> new TimestampType(timestamp.precision() > 6 ? 9 : 6, timestamp.withZone());
+            case TimestampType timestamp -> new TimestampType(Math.max(timestamp.precision(), 6), timestamp.withZone());
             default ->
                 throw new BobbinException(
                         StandardErrorCode.NOT_SUPPORTED,

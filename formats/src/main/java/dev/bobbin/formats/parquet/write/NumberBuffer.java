@@ -51,7 +51,7 @@ final class NumberBuffer implements ValueBuffer {
                         rows,
                         count,
                         time.precision() > TimestampType.MAX_SHORT_PRECISION
-                                ? row -> toNanosOfDay(longs.values()[row])
+                                ? row -> toNanos(longs.values()[row], "time")
                                 : row -> longs.values()[row] / PICOS_PER_MICRO);
             case LongVector longs -> appendLongs(longs.values(), rows, count);
             case DoubleVector doubles
@@ -72,12 +72,12 @@ final class NumberBuffer implements ValueBuffer {
         valueCount += count;
     }
 
-    private long toNanosOfDay(long picos) {
+    private long toNanos(long picos, String typeName) {
         if (picos % PICOS_PER_NANO != 0) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
-                    "'%s' has a time with a fraction of a nanosecond, which Parquet cannot store; cast it to time(9) or varchar"
-                            .formatted(field.name()));
+                    "'%1$s' has a %2$s with a fraction of a nanosecond, which Parquet cannot store; cast it to %2$s(9) or varchar"
+                            .formatted(field.name(), typeName));
         }
         return picos / PICOS_PER_NANO;
     }
@@ -102,7 +102,7 @@ final class NumberBuffer implements ValueBuffer {
 
     private long toEpochNanos(long epochMicros, long lowWord) {
         try {
-            return Math.addExact(Math.multiplyExact(epochMicros, 1000), (lowWord >>> Integer.SIZE) / 1000);
+            return Math.addExact(Math.multiplyExact(epochMicros, 1000), toNanos(lowWord >>> Integer.SIZE, "timestamp"));
         } catch (ArithmeticException e) {
             throw new BobbinException(
                     StandardErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
