@@ -54,6 +54,22 @@ class FooterMemoryTest {
     }
 
     @Test
+    void aFullCacheKeepsALargeFooterForItsNextSplit() throws IOException {
+        Path smallFile = directory.resolve("small.parquet");
+        Path largeFile = directory.resolve("large.parquet");
+        DuckDb.writeParquet(smallFile, "SELECT 1 AS id", "");
+        DuckDb.writeParquet(
+                largeFile, "SELECT i AS a, i AS b, i AS c, i AS d FROM range(2048 * 100) t(i)", "ROW_GROUP_SIZE 2048");
+        FileEntry small = storage.describeFile(smallFile.toString());
+        FileEntry large = storage.describeFile(largeFile.toString());
+        FooterCache cache = new FooterCache(64 << 10);
+        for (int index = 0; index < 1000; index++) {
+            var _ = cache.getFooter(storage, small, index % 90);
+        }
+        assertThat(cache.getFooter(storage, large)).isSameAs(cache.getFooter(storage, large));
+    }
+
+    @Test
     void largeFootersOfOneStoreAreReadInTurn() {
         AtomicInteger readerCount = new AtomicInteger();
         List<FileEntry> files = Collections.nCopies(4, new FileEntry("a.parquet", 0, ""));

@@ -2,8 +2,6 @@ package dev.bobbin.connectors.postgresql;
 
 import static com.google.common.base.Verify.verify;
 
-import dev.bobbin.core.error.BobbinException;
-import dev.bobbin.spi.ConnectorErrorCode;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -107,9 +105,9 @@ final class PostgresCatalogChanges {
     private static void checkNoRow(PreparedStatement statement) throws SQLException {
         try (ResultSet rows = statement.executeQuery()) {
             if (rows.next()) {
-                throw new BobbinException(
-                        ConnectorErrorCode.JDBC_ERROR,
-                        "%s was %s after the scan took its snapshot".formatted(rows.getString(1), rows.getString(2)));
+                throw new SQLException(
+                        "%s was %s after the scan took its snapshot".formatted(rows.getString(1), rows.getString(2)),
+                        PostgresMetadata.SERIALIZATION_FAILURE_STATE);
             }
         }
     }

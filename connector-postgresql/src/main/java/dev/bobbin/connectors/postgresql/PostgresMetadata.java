@@ -39,7 +39,7 @@ record PostgresMetadata(Connection connection, PostgresTypes types) {
     private static final String SNAPSHOT_ID = """
             SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname = ? AND relname = ?""";
 
-    private static final String SERIALIZATION_FAILURE_STATE = "40001";
+    static final String SERIALIZATION_FAILURE_STATE = "40001";
 
     /** The function of a view may read any foreign table, since the catalog has no dependencies of its body. */
     private static final String RELATION = """

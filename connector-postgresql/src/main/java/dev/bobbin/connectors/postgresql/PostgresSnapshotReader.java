@@ -39,9 +39,7 @@ final class PostgresSnapshotReader implements SnapshotReader {
         PostgresCatalogChanges changes = getChanges();
         return session.executeRequest(connection -> {
             if (cursors.size() == memberIndex) {
-                cursors.add(new PostgresCursor(connection, members.get(memberIndex), database.getFetchBytes()));
-                changes.checkNoChange(connection);
-                checkColumns(connection, decodeRelation(members.get(memberIndex)));
+                openNextCursor(connection, changes);
             }
             Batch batch = cursors.getLast().readBatch();
             if (batch.rowCount() == 0) {
@@ -52,13 +50,30 @@ final class PostgresSnapshotReader implements SnapshotReader {
         });
     }
 
-    /** Takes the snapshot at the first call. After a lock timeout it frees its connection, which the scans of other tables may need. */
+    private void openNextCursor(Connection connection, PostgresCatalogChanges changes) throws SQLException {
+        Pushdown.Member member = members.get(cursors.size());
+        PostgresCursor cursor = new PostgresCursor(connection, member, database.getFetchBytes());
+        changes.checkNoChange(connection);
+        checkColumns(connection, decodeRelation(member));
+        cursors.add(cursor);
+    }
+
+    /**
+     * Takes the snapshot and opens the first cursor at the first call. It starts again after a change of the catalog, since it has returned no row, and after a
+     * lock timeout. In between it frees its connection, which the scans of other tables may need.
+     */
     private PostgresCatalogChanges getChanges() {
         if (catalogChanges == null) {
             catalogChanges = session.executeFirstRequest(
-                    connection -> database.executeWithLockTimeout(connection, this::takeSnapshot),
+                    connection -> {
+                        PostgresCatalogChanges changes =
+                                database.executeWithLockTimeout(connection, this::takeSnapshot);
+                        openNextCursor(connection, changes);
+                        return changes;
+                    },
                     new OutageRetry(session.getTimeout()),
-                    error -> PostgresMetadata.LOCK_TIMEOUT_STATE.equals(error.getSQLState()));
+                    error -> PostgresMetadata.LOCK_TIMEOUT_STATE.equals(error.getSQLState())
+                            || PostgresMetadata.SERIALIZATION_FAILURE_STATE.equals(error.getSQLState()));
         }
         return catalogChanges;
     }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Ints;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.InputFile;
@@ -14,6 +15,8 @@ import dev.bobbin.formats.parquet.ChunkIndexes;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.spi.io.LoadLocks;
 import dev.bobbin.spi.io.PrefetchQueue;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,19 +43,39 @@ public final class FooterCache {
     /** @param checkNanos the {@link System#nanoTime} at or after which the storage had this version */
     private record Entry(CurrentFile file, long checkNanos) {}
 
-    private final Cache<Key, Entry> footers = Caffeine.newBuilder()
-            .maximumWeight(MAX_WEIGHT_BYTES)
-            // Every footer must fit, or each split of its file would hold a copy.
-            .weigher((Key _, Entry entry) -> (int) Math.min(
-                    MAX_WEIGHT_BYTES / 2, estimateSizeBytes(entry.file().footer())))
-            .executor(Runnable::run)
-            .build();
+    private final long maxWeightBytes;
+    private final Cache<Key, Entry> footers;
+
+    /**
+     * The footers above a 16th of {@link #maxWeightBytes}, from the least recently used. {@link #footers} prefers frequently used entries, and would
+     * evict a heavy one during its own insertion.
+     */
+    @GuardedBy("largeFooters")
+    private final SequencedMap<Key, Entry> largeFooters = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
     /** The footers that {@link #footers} may have evicted, but that a table still refers to. */
     private final Cache<FileEntry, ParquetFooter> retainedFooters =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
 
     private final LoadLocks<Key> loadLocks = new LoadLocks<>();
+
+    public FooterCache() {
+        this(MAX_WEIGHT_BYTES);
+    }
+
+    public FooterCache(long maxWeightBytes) {
+        this.maxWeightBytes = maxWeightBytes;
+        footers = Caffeine.newBuilder()
+                .maximumWeight(maxWeightBytes)
+                .weigher((Key _, Entry entry) -> getWeight(entry))
+                .executor(Runnable::run)
+                .build();
+    }
+
+    /** Every footer must fit, or each split of its file would hold a copy. */
+    private int getWeight(Entry entry) {
+        return (int) Math.min(maxWeightBytes / 2, estimateSizeBytes(entry.file().footer()));
+    }
 
     /** Like {@link #getFooter}, and finds the footer again for as long as the caller refers to it. */
     public ParquetFooter getRetainedFooter(FileStorage storage, FileEntry entry) {
@@ -82,16 +105,45 @@ public final class FooterCache {
 
     /** The splits of a file share one load, while the footers of a large table load in parallel. {@code loader} gets the invalid entry. */
     private Entry getEntry(Key key, Predicate<Entry> isValid, Function<@Nullable Entry, Entry> loader) {
-        Entry cached = footers.getIfPresent(key);
+        Entry cached = findEntry(key);
         if (cached != null && isValid.test(cached)) {
             return cached;
         }
         return loadLocks.callLocked(key, () -> {
-            Entry previous = footers.getIfPresent(key);
+            Entry previous = findEntry(key);
             Entry entry = previous != null && isValid.test(previous) ? previous : loader.apply(previous);
-            footers.put(key, entry);
+            putEntry(key, entry);
             return entry;
         });
+    }
+
+    private @Nullable Entry findEntry(Key key) {
+        Entry small = footers.getIfPresent(key);
+        if (small != null) {
+            return small;
+        }
+        synchronized (largeFooters) {
+            return largeFooters.get(key);
+        }
+    }
+
+    /** An overwritten file can move from one cache to the other. */
+    private void putEntry(Key key, Entry entry) {
+        boolean isLarge = getWeight(entry) > maxWeightBytes / 16;
+        synchronized (largeFooters) {
+            largeFooters.remove(key);
+            if (isLarge) {
+                largeFooters.put(key, entry);
+                while (largeFooters.values().stream().mapToLong(this::getWeight).sum() > maxWeightBytes) {
+                    largeFooters.pollFirstEntry();
+                }
+            }
+        }
+        if (isLarge) {
+            footers.invalidate(key);
+        } else {
+            footers.put(key, entry);
+        }
     }
 
     /**

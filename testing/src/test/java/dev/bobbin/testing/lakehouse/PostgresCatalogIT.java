@@ -555,6 +555,25 @@ class PostgresCatalogIT {
         }
     }
 
+    /** Nothing can lock a materialized view before the snapshot. */
+    @Test
+    void aScanThatWaitsForAReplacementNeedsNoFurtherAttempt() throws Exception {
+        executeInPostgres("CREATE MATERIALIZED VIEW recreated AS SELECT 1 n");
+        Catalog catalog = loadCatalogs(Map.of()).getCatalog("pg");
+        BatchSource scan = openScan(catalog, Scans.getTable(catalog, "public", "recreated"));
+        try (Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement()) {
+            statement.execute(
+                    "BEGIN; DROP MATERIALIZED VIEW recreated; CREATE MATERIALIZED VIEW recreated AS SELECT generate_series(1, 2) n");
+            CompletableFuture<Integer> rowCount =
+                    SplitListing.loadInBackground(() -> Scans.readRows(scan).size());
+            ProcessCluster.waitUntil(
+                    "the scan waits", () -> executeInPostgres("SELECT FROM pg_locks WHERE NOT granted"));
+            statement.execute("COMMIT");
+            assertThat(rowCount.get()).isEqualTo(2);
+        }
+    }
+
     @Test
     void aScanStaysInTheQueueOfALockWhileItsNodeHasOtherConnections() throws Exception {
         executeInPostgres("CREATE TABLE queued AS SELECT 1 n");
