@@ -31,7 +31,9 @@ import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.TableContents;
 import dev.bobbin.spi.io.ParallelLoader;
+import dev.bobbin.spi.scan.ChainedSource;
 import dev.bobbin.spi.scan.ColumnSource;
+import dev.bobbin.spi.scan.EmptySource;
 import dev.bobbin.spi.scan.FilteringScan;
 import dev.bobbin.spi.scan.RowObjectSource;
 import dev.bobbin.spi.statistics.TableSampler;
@@ -41,8 +43,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +101,8 @@ final class TextFormat implements TableFormat {
     private record TableInspection(List<FileHead> heads, Map<String, TypeInference> columns) {}
 
     private record Search(Map<String, TypeInference> columns, boolean isComplete) {}
+
+    private static final class LargeRowException extends RuntimeException {}
 
     interface RecordsOpener {
         TextRecords openRecords(TextFile file, TextOptions options, RowRange range);
@@ -338,16 +344,40 @@ final class TextFormat implements TableFormat {
                 && hashes.hashPrefix(entry, sizeBytes, () -> {}) != contentHash) {
             throw entry.createChangedError();
         }
-        TextFile file = new TextFile(storage, entry);
-        if (!request.valueColumnsByFlag().isEmpty()) {
-            file.omitLineNumbers();
-        }
-        BatchSource rows = new FilteringScan(
-                openFile(directory, file, target, request.columns()),
-                request.withProgressListener(new TextScanProgress(file, target.range(), request.progressListener())));
+        BatchSource rows = openEarly(listener -> {
+            TextFile file = new TextFile(storage, entry, listener);
+            if (!request.valueColumnsByFlag().isEmpty()) {
+                file.omitLineNumbers();
+            }
+            return new FilteringScan(
+                    openFile(directory, file, target, request.columns()),
+                    request.withProgressListener(
+                            new TextScanProgress(file, target.range(), request.progressListener())));
+        });
         return directory.mayHaveCopies()
                 ? hashes.addReport(rows, split, entry, target.file(), request.progressListener())
                 : rows;
+    }
+
+    /**
+     * A task opens many splits ahead, so one that would hold a large row is opened again at its first read.
+     *
+     * @param scanOpener takes the listener for large rows
+     */
+    private static BatchSource openEarly(Function<Runnable, BatchSource> scanOpener) {
+        AtomicBoolean isOpening = new AtomicBoolean(true);
+        try {
+            return scanOpener.apply(() -> {
+                if (isOpening.get()) {
+                    throw new LargeRowException();
+                }
+            });
+        } catch (LargeRowException _) {
+            List<Supplier<BatchSource>> sources = List.of(EmptySource::new, () -> scanOpener.apply(() -> {}));
+            return new ChainedSource(Iterators.transform(sources.iterator(), Supplier::get));
+        } finally {
+            isOpening.set(false);
+        }
     }
 
     private ColumnSource openFile(TableDirectory directory, TextFile file, TextSplit split, List<Column> columns) {

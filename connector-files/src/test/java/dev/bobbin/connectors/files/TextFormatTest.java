@@ -5,11 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.stage.Split;
+import dev.bobbin.spi.Catalog;
+import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.Table;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -225,6 +232,23 @@ class TextFormatTest extends TextTableFixture {
     void rejectsTextThatIsNotUtf8() throws IOException {
         Files.write(writeFile("a.csv", ""), "a,b\nMüller,1".getBytes(ISO_8859_1));
         assertThatThrownBy(this::readRows).hasMessageContaining("not UTF-8");
+    }
+
+    /** A task opens up to 48 splits ahead, and each reads the first rows of its file. */
+    @Test
+    void openingASplitHoldsNoLargeRow() throws IOException {
+        writeFile("a.csv", "id,note\n1," + "x".repeat(16 << 20) + "\n2,y\n");
+        Catalog catalog = createCatalog();
+        Table table = Scans.getTable(catalog, "s", "t");
+        ScanRequest request = ScanRequest.ofColumns(Scans.getColumns(table, "id"));
+        Split split = table.listSplits(request.columns(), Expression.TRUE).getFirst();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        BatchSource scan = catalog.openSplit(table.getHandle(), split, request);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(16 << 20);
+        assertThat(Scans.readRows(scan)).containsExactly(List.of(Value.of(1)));
     }
 
     @Test

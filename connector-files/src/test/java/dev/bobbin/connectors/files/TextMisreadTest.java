@@ -65,6 +65,7 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | depot;city, state, zip~D1;Austin, TX, 1 | line 1: the delimiter may be ',' or ';'
             a.csv | tags~~a|b~c|d~e|f | line 3: this row or the one above
             a.csv | Depots~~Name;City~A;Leeds~B;York | line 3: this row or the one above may be the header; set skipRows
+            a.csv | Order,,Amount,~id,day,net,tax~1,2024-01-01,5,1 | line 2: cell 2 has a value, but the header [Order, , Amount, ] has no name for it; name it, or set skipRows
             a.csv | ^a,b~1,2~^a,b~3,4 | line 3: the row starts with a byte order mark
             a.csv | a,b~1,2~A,B | line 3: the header is repeated
             a.csv | name,city~Anna,York~Bob,Leeds~Name,City | line 4: the header is repeated
@@ -101,6 +102,8 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | c~250~250.0~250.10~8.5 | c varchar | 250~250.0~250.10~8.5
             a.csv | price,ratio~"12,50",0.125~"7,00",1.250 | price varchar, ratio double | 12,50,0.125~7,00,1.25
             a.csv | n,total~1.234,"1,250" | n double, total varchar | 1.234,1,250
+            a.csv | n,total~7.25,"1,250"~8,980 | n double, total bigint | 7.25,1250~8.0,980
+            a.csv | n;total~7.25;1,250 | n double, total varchar | 7.25,1,250
             a.csv | n,a,b~1,"",~"",x," "~,"", | n bigint, a varchar, b varchar | 1,,NULL~NULL,x, ~NULL,,NULL
             a.csv | c~10.50~0~0.00~9.5 | c double | 10.5~0.0~0.0~9.5
             a.csv | a;b~1.234;x~0.125;y | a double, b varchar | 1.234,x~0.125,y

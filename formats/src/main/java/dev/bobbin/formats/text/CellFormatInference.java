@@ -3,6 +3,7 @@ package dev.bobbin.formats.text;
 import static java.util.Objects.requireNonNull;
 
 import dev.bobbin.core.type.Type;
+import dev.bobbin.core.type.Types;
 import dev.bobbin.formats.text.CellFormat.Convention;
 import dev.bobbin.formats.text.CellFormat.Reading;
 import java.util.EnumMap;
@@ -52,6 +53,16 @@ final class CellFormatInference {
             candidates.clear();
         }
         return !candidates.isEmpty();
+    }
+
+    /** Registers that the file of the values so far has decimal points, and no sign of decimal commas. That says nothing about its dates. */
+    void addDecimalPoint() {
+        if (Optional.ofNullable(candidates.get(Convention.DECIMAL_POINT_OR_MONTH_FIRST))
+                .flatMap(TypeInference::findCanonicalType)
+                .filter(Types::isNumeric)
+                .isPresent()) {
+            candidates.remove(Convention.DECIMAL_COMMA_OR_DAY_FIRST);
+        }
     }
 
     /** Registers a value that is in no local notation. */

@@ -81,6 +81,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     private String firstRowLabel = "";
     private boolean hasRowNumbers;
     private boolean hasDecimalComma;
+    private boolean hasDecimalPoint;
 
     /** The offset of the last inspected row that has the label of a total, or -1. */
     private long labeledRowOffset = -1;
@@ -238,6 +239,8 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     public Map<String, TypeInference> orderColumns(Map<String, TypeInference> inferences) {
         if (hasDecimalComma) {
             inferences.values().forEach(TypeInference::addDecimalComma);
+        } else if (hasDecimalPoint && delimiter != ';') {
+            inferences.values().forEach(TypeInference::addDecimalPoint);
         }
         return Maps.toMap(columnIndexes.keySet(), name -> inferences.getOrDefault(name, new TypeInference()));
     }
@@ -443,6 +446,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 String text = cells.getText(index).strip();
                 labeledRowOffset = CsvTotals.hasLabelWord(text) ? cells.offset() : labeledRowOffset;
                 hasDecimalComma = hasDecimalComma || DigitGrouping.mayHaveDecimalComma(text);
+                hasDecimalPoint = hasDecimalPoint || DigitGrouping.hasDecimalPoint(text);
                 if (mayBeCode(text)) {
                     inferences.apply(name).addCode();
                 } else if (!text.isEmpty() && !nullValues.contains(text)) {

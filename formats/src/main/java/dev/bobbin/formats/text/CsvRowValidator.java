@@ -131,7 +131,7 @@ final class CsvRowValidator {
         for (int index = firstUnnamedIndex; index < count; index++) {
             if ((index >= header.size() || header.get(index).isBlank())
                     && !cells.getText(index).isBlank()) {
-                return "cell %d has a value, but the header %s has no name for it; see the options of %s"
+                return "cell %d has a value, but the header %s has no name for it; name it, or set skipRows in %s if a later row is the header"
                         .formatted(index + 1, describeHeader(header), TextOptions.DECLARATION_FILE_NAME);
             }
         }

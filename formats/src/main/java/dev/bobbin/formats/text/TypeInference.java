@@ -218,6 +218,13 @@ public final class TypeInference {
         numbers.addDecimalComma();
     }
 
+    /** See {@link CellFormatInference#addDecimalPoint}. */
+    void addDecimalPoint() {
+        if (formats != null) {
+            formats.addDecimalPoint();
+        }
+    }
+
     /** Registers an object, whose values the caller then adds to {@link #getField}. */
     void addObject(Set<String> keys) {
         addKind(Kind.OBJECT);

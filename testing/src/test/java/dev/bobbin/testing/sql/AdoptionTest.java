@@ -133,13 +133,12 @@ class AdoptionTest {
     /** Spark would read the milliseconds of a file that the table refers to as microseconds. */
     @Test
     void copiesOnlyTheFilesWithTimestampsInMilliseconds() throws Exception {
-        String rows =
-                "SELECT i AS \"Id\", time, {'Times': [time]} AS nested FROM (SELECT i, (TIMESTAMP '2024-01-01' + INTERVAL (i) SECOND)::%s AS time FROM range(5000) t(i))";
         for (int part = 0; part < 3; part++) {
             Files.createDirectories(root.resolve("files/s/t/part=" + part));
             writeFiles(
                     "t/part=%d/a.parquet".formatted(part),
-                    rows.formatted(part == 0 ? "TIMESTAMP" : "TIMESTAMP_MS"),
+                    "SELECT i AS \"Id\", time, {'Times': [time]} AS nested FROM (SELECT i, (TIMESTAMP '2024-01-01' + INTERVAL (i) SECOND)::%s AS time FROM range(5000) t(i))"
+                            .formatted(part == 0 ? "TIMESTAMP" : "TIMESTAMP_MS"),
                     ", ROW_GROUP_SIZE 2048");
         }
         sql.execute("CALL system.migrate('s', 't')");

@@ -33,8 +33,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.MetadataColumns;
@@ -50,8 +52,9 @@ final class DeleteLoader {
     private static final int BYTES_PER_KEY_VALUE = 96;
     private static final long MAX_KEY_VALUE_COUNT = Runtime.getRuntime().maxMemory() / 8 / BYTES_PER_KEY_VALUE;
 
-    /** @param keys by the compared fields, the keys of each delete file */
-    record DeletedRows(Roaring64NavigableMap positions, Map<List<Types.NestedField>, List<Set<List<Value>>>> keys) {}
+    /** @param keys by the compared fields, a loader for the keys of each delete file. A split that is opened ahead must not hold them yet. */
+    record DeletedRows(
+            Roaring64NavigableMap positions, Map<List<Types.NestedField>, List<Supplier<Set<List<Value>>>>> keys) {}
 
     private record KeyFile(FileEntry file, long importId, String version, List<Types.NestedField> fields) {}
 
@@ -81,15 +84,17 @@ final class DeleteLoader {
                 rows.positions().addLong(position);
             }
         });
-        long keyValueCount = 0;
+        AtomicLong keyValueCount = new AtomicLong();
         for (IcebergSplit.Delete delete : deletes) {
             if (delete instanceof IcebergSplit.EqualityDeletes(FileEntry file, long importId, List<Integer> fieldIds)) {
                 List<Types.NestedField> fields =
                         fieldIds.stream().map(snapshot::getEqualityField).toList();
-                Set<List<Value>> keys = loadKeys(footers.getCurrentFile(storage, file, importId), importId, fields);
-                keyValueCount += (long) keys.size() * fields.size();
-                checkKeyValueCount(keyValueCount, dataFile);
-                rows.keys().computeIfAbsent(fields, _ -> new ArrayList<>()).add(keys);
+                FooterCache.CurrentFile current = footers.getCurrentFile(storage, file, importId);
+                rows.keys().computeIfAbsent(fields, _ -> new ArrayList<>()).add(() -> {
+                    Set<List<Value>> keys = loadKeys(current, importId, fields);
+                    checkKeyValueCount(keyValueCount.addAndGet((long) keys.size() * fields.size()), dataFile);
+                    return keys;
+                });
             }
         }
         return rows;

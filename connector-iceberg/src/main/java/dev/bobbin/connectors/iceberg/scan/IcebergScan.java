@@ -1,19 +1,23 @@
 package dev.bobbin.connectors.iceberg.scan;
 
+import com.google.common.base.Suppliers;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.core.type.Column;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.core.vector.BatchSource;
+import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.InputFile;
 import dev.bobbin.formats.parquet.ColumnBinding;
 import dev.bobbin.formats.parquet.ParquetFooter;
 import dev.bobbin.formats.parquet.RowGroupSource;
 import dev.bobbin.spi.ScanFilter;
 import dev.bobbin.spi.ScanRequest;
+import dev.bobbin.spi.io.BackgroundIo;
 import dev.bobbin.spi.scan.EmptySource;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -44,7 +48,9 @@ final class IcebergScan implements BatchSource {
         rowGroups = splitRowGroups.iterator();
         request.columns().forEach(column -> bindings.add(binder.apply(snapshot.getField(column))));
         liveRows = new LiveRowSelector(deletedRows.positions());
-        deletedRows.keys().forEach((fields, keys) -> addEqualityFilter(binder, fields, new DeletedKeys(keys)));
+        deletedRows
+                .keys()
+                .forEach((fields, keys) -> addEqualityFilter(binder, fields, Suppliers.memoize(() -> loadKeys(keys))));
         if (!deletedRows.positions().isEmpty()) {
             filters.addFirst(new ScanFilter(List.of(), liveRows));
         }
@@ -54,8 +60,16 @@ final class IcebergScan implements BatchSource {
         }
     }
 
+    /** Tasks can wait for one load, so it must not need a task's CPU slot. */
+    private static DeletedKeys loadKeys(List<Supplier<Set<List<Value>>>> loaders) {
+        return BackgroundIo.awaitCancellably(BackgroundIo.supplyOnPlatformThread(
+                () -> new DeletedKeys(loaders.stream().map(Supplier::get).toList())));
+    }
+
     private void addEqualityFilter(
-            Function<Types.NestedField, ColumnBinding> binder, List<Types.NestedField> fields, DeletedKeys keys) {
+            Function<Types.NestedField, ColumnBinding> binder,
+            List<Types.NestedField> fields,
+            Supplier<DeletedKeys> keys) {
         List<Integer> columns = new ArrayList<>();
         for (Types.NestedField field : fields) {
             ColumnBinding binding = binder.apply(field);
@@ -67,7 +81,7 @@ final class IcebergScan implements BatchSource {
         filters.add(new ScanFilter(
                 columns,
                 (batch, selectedRows) ->
-                        selectRows(batch, selectedRows, row -> !keys.contains(IcebergTypes.getRow(batch, row)))));
+                        selectRows(batch, selectedRows, row -> !keys.get().contains(IcebergTypes.getRow(batch, row)))));
     }
 
     private static int selectRows(Batch batch, int[] selectedRows, IntPredicate isLive) {

@@ -2,14 +2,19 @@ package dev.bobbin.connectors.iceberg.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.bobbin.connectors.iceberg.Lakehouse;
+import dev.bobbin.core.vector.BatchSource;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.plan.expression.Expression;
+import dev.bobbin.plan.stage.Split;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.memory.SavedRows;
+import dev.bobbin.spi.split.SplitPacks;
 import dev.bobbin.testkit.Scans;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,6 +81,24 @@ class DeleteFileTest extends SharedTableFixture {
                                 .getFirst(),
                         request)))
                 .containsExactly(List.of(new Value.RowValue(List.of(range))));
+    }
+
+    /** A task opens up to 48 splits ahead, and the keys of each can take an eighth of the heap. */
+    @Test
+    void openingASplitLoadsNoEqualityDeletes() throws IOException {
+        append(ROWS.formatted(0, 20), FIELD_IDS, "");
+        addEqualityDeletes("SELECT i::int AS id FROM range(1, 200000) t(i)", "{id: 1}", 1, "");
+        Table loaded = getTable();
+        ScanRequest request = ScanRequest.ofColumns(Scans.getColumns(loaded, "id"));
+        Split split = SplitPacks.unpackSplits(loaded.listSplits(request.columns(), Expression.TRUE))
+                .getFirst();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        BatchSource scan = catalog.openSplit(loaded.getHandle(), split, request);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(12 << 20);
+        assertThat(Scans.readRows(scan)).containsExactly(List.of(Value.of(0)));
     }
 
     @Test
