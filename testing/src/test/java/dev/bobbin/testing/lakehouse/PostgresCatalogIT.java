@@ -558,13 +558,13 @@ class PostgresCatalogIT {
     /** Nothing can lock a materialized view before the snapshot. */
     @Test
     void aScanThatWaitsForAReplacementNeedsNoFurtherAttempt() throws Exception {
-        executeInPostgres("CREATE MATERIALIZED VIEW recreated AS SELECT 1 n");
+        executeInPostgres("CREATE MATERIALIZED VIEW rebuilt_view AS SELECT 1 n");
         Catalog catalog = loadCatalogs(Map.of()).getCatalog("pg");
-        BatchSource scan = openScan(catalog, Scans.getTable(catalog, "public", "recreated"));
+        BatchSource scan = openScan(catalog, Scans.getTable(catalog, "public", "rebuilt_view"));
         try (Connection connection = DriverManager.getConnection(postgres.getUrl(), "bobbin", "");
                 Statement statement = connection.createStatement()) {
             statement.execute(
-                    "BEGIN; DROP MATERIALIZED VIEW recreated; CREATE MATERIALIZED VIEW recreated AS SELECT generate_series(1, 2) n");
+                    "BEGIN; DROP MATERIALIZED VIEW rebuilt_view; CREATE MATERIALIZED VIEW rebuilt_view AS SELECT generate_series(1, 2) n");
             CompletableFuture<Integer> rowCount =
                     SplitListing.loadInBackground(() -> Scans.readRows(scan).size());
             ProcessCluster.waitUntil(
