@@ -237,7 +237,7 @@ public final class StatementProxy {
             try {
                 ClientStatement resolved =
                         procedures.resolveTarget(statement).withHeader(ProtocolHeaders.SLUG_SUFFIX, receipt);
-                DispatchResult result = attemptDispatch(resolved, arrivalNanoTime);
+                DispatchResult result = attemptDispatch(resolved, receipt, arrivalNanoTime);
                 if (result instanceof DispatchResult.Answered answered) {
                     return relay(answered.reply());
                 }
@@ -256,7 +256,7 @@ public final class StatementProxy {
         }
     }
 
-    private DispatchResult attemptDispatch(ClientStatement statement, long arrivalNanoTime)
+    private DispatchResult attemptDispatch(ClientStatement statement, String receipt, long arrivalNanoTime)
             throws InterruptedException {
         Optional<QueryId> target = RuntimeProcedure.KILL_QUERY.findQueryId(
                 statement.sql(), statement.session().preparedStatements());
@@ -276,7 +276,10 @@ public final class StatementProxy {
                 || (settings.isStoreAvailable() && queue.hasPrecedingQuery(route))) {
             return new DispatchResult.Deferred(QueryQueue.PRECEDING_QUERIES_REASON, false);
         }
-        return dispatcher.dispatch(route, () -> Optional.of(statement));
+        DispatchResult result = dispatcher.dispatch(route, () -> Optional.of(statement));
+        return result instanceof DispatchResult.Answered(HttpReply reply)
+                ? new DispatchResult.Answered(queue.confirmRegistration(statement, route, receipt, reply))
+                : result;
     }
 
     private HttpReply getPage(HttpCall call, long token, PollingClient client) throws InterruptedException {

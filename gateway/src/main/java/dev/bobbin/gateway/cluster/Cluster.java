@@ -217,6 +217,10 @@ public final class Cluster implements AutoCloseable {
         return firstListing.await(FIRST_LISTING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
+    public void requestListing() {
+        lister.trigger();
+    }
+
     public State getState() {
         ClusterDefinition current = definition;
         if (!current.isDraining()) {

@@ -10,7 +10,9 @@ import dev.bobbin.core.config.NodeConfig;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.core.error.Texts;
 import dev.bobbin.core.id.QueryId;
+import dev.bobbin.core.session.Session;
 import dev.bobbin.core.session.SessionProperties;
 import dev.bobbin.gateway.cluster.Cluster;
 import dev.bobbin.gateway.cluster.ClusterRegistry;
@@ -34,6 +36,7 @@ import dev.bobbin.http.HttpStatusException;
 import dev.bobbin.http.protocol.ProtocolHeaders;
 import dev.bobbin.http.protocol.QuerySummary;
 import dev.bobbin.http.protocol.StatementResponse;
+import dev.bobbin.http.protocol.StatementText;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -67,6 +71,8 @@ public final class QueryQueue implements AutoCloseable {
     /** Above the time for which a POST is held, and below that for which {@code knownOutcomeIds} keeps an ID. */
     private static final Duration MAX_NEW_QUERY_AGE = Duration.ofSeconds(45);
 
+    private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(3);
+
     public static final String STORE_OUTAGE_REASON = "The gateway's store is unavailable";
     public static final String PRECEDING_QUERIES_REASON = "Earlier queries are waiting in the gateway";
 
@@ -77,6 +83,11 @@ public final class QueryQueue implements AutoCloseable {
     private final ClusterRegistry clusters;
     private final UnaryOperator<QueryId> movedIdResolver;
     private final OwnerLookup ownerLookup;
+    private final boolean sharesStore;
+
+    /** Writes that stall must not take all connections to the store. */
+    private final Semaphore publicationPermits = new Semaphore(2, true);
+
     private final int capacity;
     private final long maxBytes;
     private final Duration timeout;
@@ -112,6 +123,7 @@ public final class QueryQueue implements AutoCloseable {
         this.dispatcher = dispatcher;
         this.clusters = clusters;
         ownerLookup = new OwnerLookup(clusters);
+        sharesStore = configuration.find(GatewayConfig.STORE_URL).isPresent();
         capacity = configuration.get(GatewayConfig.QUEUE_CAPACITY);
         timeout = configuration.get(GatewayConfig.QUEUE_TIMEOUT);
         maxBytes = configuration.get(GatewayConfig.QUEUE_MAX_SIZE);
@@ -128,7 +140,10 @@ public final class QueryQueue implements AutoCloseable {
     /** Saves the statement, and returns the response that tells the client to poll. */
     public HttpReply enqueue(ClientStatement statement, String receipt, String waitReason) {
         QueuedQuery stored = QueuedQuery.create(statement);
-        QueuedQueryHandle query = createHandle(stored);
+        return enqueue(stored, createHandle(stored), receipt, waitReason);
+    }
+
+    private HttpReply enqueue(QueuedQuery stored, QueuedQueryHandle query, String receipt, String waitReason) {
         if (!store.insert(stored, capacity, maxBytes)) {
             throw new BobbinException(
                     StandardErrorCode.QUERY_QUEUE_FULL,
@@ -145,6 +160,65 @@ public final class QueryQueue implements AutoCloseable {
         dispatchTask.trigger();
         return query.createWaitResponse(waitReason)
                 .continueAt(query.getPollUri(receipt, clusters.getLatestEpochMillis()));
+    }
+
+    /**
+     * Returns {@code reply} to the registration of a new statement, unless another gateway has taken the user's last slot at the same time. The
+     * statement then waits here. Each gateway first writes its registration or claim and then reads the others', so one of two sees the other.
+     * A store that fails or stalls leaves the registration as it is.
+     */
+    public HttpReply confirmRegistration(
+            ClientStatement statement, StatementRoute route, String receipt, HttpReply reply)
+            throws InterruptedException {
+        if (!sharesLimit(route)
+                || !reply.headers().contains(ProtocolHeaders.QUERY_ID)
+                || storeOutage != null
+                || refresher.isFailing()) {
+            return reply;
+        }
+        QueueOutcome outcome = createOutcome(reply, false);
+        boolean overLimit = Deadline.after(PUBLICATION_TIMEOUT)
+                .awaitResult(() -> publishRegistration(statement, outcome))
+                .orElse(false);
+        // A cancel would abort a transaction.
+        if (!overLimit || route.requiredClusterId() != null) {
+            return reply;
+        }
+        QueuedQuery stored = QueuedQuery.create(statement);
+        QueuedQueryHandle query = createHandle(stored);
+        cancelRegistration(query, outcome, false);
+        return enqueue(stored, query, receipt, PRECEDING_QUERIES_REASON);
+    }
+
+    private boolean sharesLimit(StatementRoute route) {
+        return sharesStore
+                && !route.kill()
+                && route.rules().findUserLimit(route.user()).isPresent();
+    }
+
+    /** Returns whether the user is then over the limit. */
+    private boolean publishRegistration(ClientStatement statement, QueueOutcome outcome) throws InterruptedException {
+        if (!publicationPermits.tryAcquire(PUBLICATION_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+            return false;
+        }
+        try {
+            Session session = statement.session();
+            String shortSql = Texts.truncate(
+                    StatementText.includePreparedStatement(statement.sql(), session),
+                    QuerySummary.MAX_SQL_LENGTH,
+                    "...");
+            QueuedQuery record = QueuedQuery.create(
+                    new ClientStatement(shortSql, statement.baseUri(), List.of(), session.withoutPreparedStatements()));
+            knownOutcomeIds.put(record.queryId(), true);
+            store.insertResolved(record, outcome);
+            int claimCount = store.countForeignClaims(session.user());
+            adoptRecentOutcomes();
+            return dispatcher.countFreeSlots(session.user()) < claimCount;
+        } catch (StoreUnavailableException _) {
+            return false;
+        } finally {
+            publicationPermits.release();
+        }
     }
 
     /** Reads the queries that other gateways have queued or dispatched before {@code arrivalNanoTime}, unless the store fails. */
@@ -513,7 +587,7 @@ public final class QueryQueue implements AutoCloseable {
                     ? waitReasons.get(groupKey)
                     : waitReasons.getOrDefault(userKey, waitReasons.get(groupKey));
             switch (earlierReason == null
-                    ? dispatcher.dispatch(route, () -> claimStatement(query))
+                    ? dispatcher.dispatch(route, () -> claimStatement(query).filter(_ -> isStillBelowLimit(route)))
                     : new DispatchResult.Deferred(earlierReason, false)) {
                 case DispatchResult.Deferred deferred -> {
                     entry.waitReason().set(deferred.reason());
@@ -540,6 +614,15 @@ public final class QueryQueue implements AutoCloseable {
                             StandardErrorCode.GENERIC_INTERNAL_ERROR,
                             "The gateway cannot dispatch the statement: " + e));
         }
+    }
+
+    /** Follows a claim. See {@link #confirmRegistration}. */
+    private boolean isStillBelowLimit(StatementRoute route) {
+        if (!sharesLimit(route)) {
+            return true;
+        }
+        adoptRecentOutcomes();
+        return dispatcher.countFreeSlots(route.user()) > 0;
     }
 
     /** Returns empty if the query has an outcome, or another gateway's claim. */
@@ -616,9 +699,13 @@ public final class QueryQueue implements AutoCloseable {
     private void adoptOutcome(QueuedQueryHandle query) {
         Optional<QueueOutcome> outcome = store.findOutcome(query.queryId());
         outcome.map(QueueOutcome::clusterQueryId)
-                .ifPresent(id -> clusters.find(id.getClusterId())
-                        .ifPresent(cluster -> cluster.getLiveQueries()
-                                .addIfUnknown(query.summary().withQueryId(id))));
+                .ifPresent(id -> clusters.find(id.getClusterId()).ifPresent(cluster -> {
+                    cluster.getLiveQueries().addIfUnknown(query.summary().withQueryId(id));
+                    if (dispatcher.isAtLimit(query.getUser())) {
+                        // The query may have ended already.
+                        cluster.requestListing();
+                    }
+                }));
         untrackQuery(query.queryId());
     }
 

@@ -36,6 +36,10 @@ final class QueueRefresher {
         }
     }
 
+    boolean isFailing() {
+        return failing;
+    }
+
     private boolean isRefreshedSince(long nanoTime) {
         return refreshNanoTime - nanoTime > 0;
     }

@@ -58,6 +58,27 @@ public final class QueueStore {
                 > 0;
     }
 
+    /** Adds a query that has never waited, so that the other gateways count it as they count one that has left the queue. */
+    void insertResolved(QueuedQuery query, QueueOutcome outcome) {
+        database.update(
+                "INSERT INTO queued_query (query_id, query_json, outcome_millis, outcome_json) VALUES (?, ?, ?, ?)",
+                query.queryId().value(),
+                StoredJson.encode(query),
+                System.currentTimeMillis(),
+                StoredJson.encode(outcome));
+    }
+
+    /** Returns the number of the user's waiting queries that another gateway is registering. */
+    int countForeignClaims(String user) {
+        return database.query(
+                        "SELECT query_id FROM queued_query WHERE outcome_millis IS NULL AND user_name = ? AND claim_owner <> ? AND claim_expiry_millis > ?",
+                        _ -> true,
+                        user,
+                        claimOwner,
+                        System.currentTimeMillis())
+                .size();
+    }
+
     /** Returns the queries that have no outcome, oldest first. */
     public List<QueryId> listWaiting() {
         return database.query(

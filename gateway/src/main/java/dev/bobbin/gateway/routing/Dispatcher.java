@@ -370,6 +370,11 @@ public final class Dispatcher {
                 .isPresent();
     }
 
+    /** Returns how many more queries the user may have, without the registrations in flight. It is negative above the limit. */
+    public long countFreeSlots(String user) {
+        return settings.getRules().findUserLimit(user).orElse(Integer.MAX_VALUE) - countRegisteredQueries(user);
+    }
+
     /** Includes the blocked starts, so that no new statement overtakes them. */
     private synchronized long countQueries(String user) {
         return countActiveQueries(user)
@@ -379,11 +384,14 @@ public final class Dispatcher {
     }
 
     private synchronized long countActiveQueries(String user) {
-        return registeringUsers.count(user)
-                + clusters.getAll().stream()
-                        .filter(cluster -> !cluster.isLost())
-                        .mapToLong(cluster -> cluster.getLiveQueries().countActive(user::equals))
-                        .sum();
+        return registeringUsers.count(user) + countRegisteredQueries(user);
+    }
+
+    private long countRegisteredQueries(String user) {
+        return clusters.getAll().stream()
+                .filter(cluster -> !cluster.isLost())
+                .mapToLong(cluster -> cluster.getLiveQueries().countActive(user::equals))
+                .sum();
     }
 
     private synchronized boolean reserveUser(String user, Optional<Integer> limit) {

@@ -58,6 +58,7 @@ final class ScriptedCluster implements AutoCloseable {
     volatile long clockOffsetMillis;
     volatile Failure refusal;
     volatile boolean draining;
+    volatile boolean failsListings;
     /** If set, the coordinators that an operator's change has made the members. */
     volatile List<URI> changedMembers;
     /** Runs before a registration is answered. */
@@ -315,8 +316,10 @@ final class ScriptedCluster implements AutoCloseable {
 
         @Override
         public CompletableFuture<List<QueryStatus>> listQueries() {
-            return callLeader(() ->
-                    completedFuture(Objects.requireNonNullElseGet(frozenListing, ScriptedCluster.this::listStatuses)));
+            return callLeader(() -> failsListings
+                    ? failedFuture(new BobbinException(StandardErrorCode.GENERIC_INTERNAL_ERROR, "No listing"))
+                    : completedFuture(
+                            Objects.requireNonNullElseGet(frozenListing, ScriptedCluster.this::listStatuses)));
         }
 
         @Override

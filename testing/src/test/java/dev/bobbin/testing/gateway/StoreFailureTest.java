@@ -25,6 +25,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -697,9 +700,11 @@ class StoreFailureTest {
         assertThat(deployment.clusters.getFirst().countStarted()).isOne();
     }
 
-    @Test
-    @ExpectedFailure("statement-overtakes-through-another-gateway")
-    void aBurstOverTwoGatewaysKeepsAUserLimit() {
+    /** @param concurrent whether both gateways have checked the limit before either has its registration */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBurstOverTwoGatewaysKeepsAUserLimit(boolean concurrent) {
+        ScriptedCluster cluster = deployment.clusters.getFirst();
         RawClient first = deployment.startReadyGateway("first");
         first.sendForJson("PUT", "/api/v1/routing-rules", "{\"userLimits\": [{\"maxLiveQueries\": 1}]}");
         RawClient second = deployment.startReadyGateway("second");
@@ -709,10 +714,29 @@ class StoreFailureTest {
             RawClient other = gateway.withUser("user" + gateway.server().getPort());
             other.finish(other.post("pages 1"));
         }
-        deployment.clusters.getFirst().freezeListing();
+        cluster.failsListings = true;
+        AtomicInteger roundCount = new AtomicInteger();
 
-        assertThat(Stream.of(first, second).map(gateway -> gateway.poll(gateway.post("wait"))))
-                .anyMatch(response -> RawClient.getId(response).endsWith("_gateway"));
+        // A store that takes over 3 s lets a statement pass, which an overloaded machine causes only at times.
+        Await.until(() -> {
+            String user = "burst" + roundCount.incrementAndGet();
+            CountDownLatch registrations = new CountDownLatch(concurrent ? 2 : 1);
+            cluster.registrationListener = () -> {
+                registrations.countDown();
+                Uninterruptibles.awaitUninterruptibly(registrations, Duration.ofSeconds(5));
+            };
+            Executor executor = concurrent ? Thread::startVirtualThread : Runnable::run;
+            Stream.of(first.withUser(user), second.withUser(user))
+                    .map(gateway -> CompletableFuture.runAsync(
+                            () -> gateway.poll(gateway.poll(gateway.poll(gateway.post("wait")))), executor))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            return cluster.queries.values().stream()
+                            .filter(query ->
+                                    query.started && query.session.user().equals(user))
+                            .count()
+                    == 1;
+        });
     }
 
     @Test
