@@ -1,5 +1,6 @@
 package dev.bobbin.cli.admin;
 
+import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.cli.support.CommandException;
@@ -32,6 +33,7 @@ final class RollingRestartCommand implements Callable<Integer> {
     private static final Duration HEALTH_TIMEOUT = Duration.ofMinutes(30);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
     private static final Duration RECONNECTION_TIME = Duration.ofSeconds(10);
+    private static final double MAX_LOST_FRACTION = 0.1;
 
     @ParentCommand
     AdminCommand parent;
@@ -54,7 +56,7 @@ final class RollingRestartCommand implements Callable<Integer> {
 
     private ClusterAdmin cluster;
     private List<NodeStatus> nodes;
-    private int restartCount;
+    private final List<NodeStatus> restarted = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -76,7 +78,7 @@ final class RollingRestartCommand implements Callable<Integer> {
                 restartNodes(List.of(node));
             }
         }
-        parent.print("%d nodes of cluster %s have restarted\n".formatted(restartCount, clusterId));
+        parent.print("%d nodes of cluster %s have restarted\n".formatted(restarted.size(), clusterId));
         return ExitCode.OK;
     }
 
@@ -101,9 +103,9 @@ final class RollingRestartCommand implements Callable<Integer> {
         }
     }
 
-    /** Returns the workers and spool nodes of {@code nodes} that are now lost or drained, other than those being restarted. */
+    /** Returns the workers and spool nodes of {@code nodes} that are now lost or drained, other than those in {@code awaited}. */
     static List<NodeStatus> listSkippedNodes(
-            List<NodeStatus> nodes, List<NodeStatus> current, List<NodeStatus> restarting) {
+            List<NodeStatus> nodes, List<NodeStatus> current, List<NodeStatus> awaited) {
         Set<String> serving = current.stream()
                 .filter(node -> !Set.of(NodeState.DEAD, NodeState.DRAINING, NodeState.DRAINED)
                         .contains(node.state()))
@@ -112,7 +114,24 @@ final class RollingRestartCommand implements Callable<Integer> {
         return nodes.stream()
                 .filter(node -> !node.role().equals(Role.COORDINATOR.toString())
                         && !serving.contains(node.nodeId())
-                        && !restarting.contains(node))
+                        && !awaited.contains(node))
+                .toList();
+    }
+
+    /** Returns the restarted nodes that are now lost, if they are over a tenth of their role's. The restart is then their likely cause. */
+    static List<NodeStatus> listCrashedNodes(List<NodeStatus> restarted, List<NodeStatus> current) {
+        Set<String> running = current.stream()
+                .filter(node -> node.state() != NodeState.DEAD)
+                .map(NodeStatus::nodeId)
+                .collect(Collectors.toSet());
+        return restarted.stream()
+                .collect(Collectors.groupingBy(NodeStatus::role, TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(peers -> {
+                    List<NodeStatus> lost = peers.stream().filter(node -> !running.contains(node.nodeId())).toList();
+                    return lost.size() > MAX_LOST_FRACTION * peers.size() ? lost.stream() : Stream.empty();
+                })
                 .toList();
     }
 
@@ -132,7 +151,9 @@ final class RollingRestartCommand implements Callable<Integer> {
     }
 
     private void skipLostNodes(List<NodeStatus> current, List<NodeStatus> restarting) {
-        for (NodeStatus node : listSkippedNodes(nodes, current, restarting)) {
+        List<NodeStatus> awaited = new ArrayList<>(restarting);
+        awaited.addAll(listCrashedNodes(restarted, current));
+        for (NodeStatus node : listSkippedNodes(nodes, current, awaited)) {
             parent.print("Skipping %s, which is dead or drained\n".formatted(node.nodeId()));
             nodes.remove(node);
         }
@@ -163,7 +184,7 @@ final class RollingRestartCommand implements Callable<Integer> {
         if (!failures.isEmpty()) {
             throw new CommandException("COMMAND exited with " + String.join(", ", failures));
         }
-        restartCount += batch.size();
+        restarted.addAll(batch);
         awaitHealthy(batch);
     }
 

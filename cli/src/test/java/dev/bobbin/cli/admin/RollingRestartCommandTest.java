@@ -71,6 +71,19 @@ class RollingRestartCommandTest {
                 .isEqualTo(nodes.subList(0, 2));
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 1, 1", "9, 1, 1", "10, 1, 0", "60, 6, 0", "60, 7, 7"})
+    void waitsIfOverATenthOfTheRestartedWorkersHaveDied(int restartedCount, int deadCount, int expectedCount) {
+        List<NodeStatus> restarted = IntStream.range(0, restartedCount)
+                .mapToObj(index -> createNode("w" + index, "worker", NodeState.ACTIVE))
+                .toList();
+        List<NodeStatus> current = IntStream.range(0, restartedCount)
+                .mapToObj(index -> createNode("w" + index, "worker", index < deadCount ? NodeState.DEAD : NodeState.DRAINED))
+                .toList();
+
+        assertThat(RollingRestartCommand.listCrashedNodes(restarted, current)).isEqualTo(restarted.subList(0, expectedCount));
+    }
+
     /** A new leader lists a worker as dead until it has reconnected. */
     @Test
     void restartsAWorkerThatReconnectsAfterAFailover() throws IOException {

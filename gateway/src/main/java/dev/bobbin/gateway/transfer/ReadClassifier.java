@@ -19,6 +19,11 @@ public final class ReadClassifier {
             SqlBaseLexer.SHOW,
             SqlBaseLexer.DESCRIBE,
             SqlBaseLexer.DESC);
+
+    /** The other keywords of a query can name the table of {@code EXPLAIN ANALYZE ANALYZE}. */
+    private static final Set<Integer> RESERVED_QUERY_KEYWORDS =
+            Set.of(SqlBaseLexer.SELECT, SqlBaseLexer.WITH, SqlBaseLexer.VALUES, SqlBaseLexer.TABLE);
+
     private static final Set<Integer> EXPLAIN_KEYWORDS =
             Set.of(SqlBaseLexer.EXPLAIN, SqlBaseLexer.ANALYZE, SqlBaseLexer.VERBOSE);
 
@@ -62,12 +67,11 @@ public final class ReadClassifier {
 
     private static boolean isQuery(List<Token> tokens) {
         if (tokens.getFirst().getType() == SqlBaseLexer.EXPLAIN) {
-            // The other keywords of a query are not reserved, so they can name the table of EXPLAIN ANALYZE ANALYZE.
+            // A parenthesis begins a query, or the options of an EXPLAIN that runs nothing.
             return tokens.stream()
-                    .map(Token::getType)
-                    .dropWhile(EXPLAIN_KEYWORDS::contains)
+                    .dropWhile(token -> EXPLAIN_KEYWORDS.contains(token.getType()))
                     .limit(1)
-                    .anyMatch(type -> type == SqlBaseLexer.SELECT || type == SqlBaseLexer.WITH);
+                    .anyMatch(token -> RESERVED_QUERY_KEYWORDS.contains(token.getType()) || token.getText().equals("("));
         }
         return QUERY_KEYWORDS.contains(tokens.getFirst().getType())
                 || tokens.getFirst().getText().equals("(");

@@ -17,6 +17,9 @@ class ReadClassifierTest {
                 "/* INSERT */ -- DROP\n WITH t AS (SELECT 1) TABLE t",
                 "((VALUES 1))",
                 "SHOW TABLES",
+                "EXPLAIN VALUES 1",
+                "EXPLAIN ANALYZE TABLE t",
+                "EXPLAIN (TYPE VALIDATE) INSERT INTO t VALUES 1",
                 "EXPLAIN ANALYZE VERBOSE SELECT 1",
                 "EXECUTE r USING 1",
                 "EXECUTE IMMEDIATE 'SELECT ''a'', ?' USING 1"
