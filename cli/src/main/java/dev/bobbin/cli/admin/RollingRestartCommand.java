@@ -1,6 +1,5 @@
 package dev.bobbin.cli.admin;
 
-import java.util.stream.Stream;
 import com.google.common.collect.Lists;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.cli.support.CommandException;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -129,7 +129,9 @@ final class RollingRestartCommand implements Callable<Integer> {
                 .values()
                 .stream()
                 .flatMap(peers -> {
-                    List<NodeStatus> lost = peers.stream().filter(node -> !running.contains(node.nodeId())).toList();
+                    List<NodeStatus> lost = peers.stream()
+                            .filter(node -> !running.contains(node.nodeId()))
+                            .toList();
                     return lost.size() > MAX_LOST_FRACTION * peers.size() ? lost.stream() : Stream.empty();
                 })
                 .toList();

@@ -78,10 +78,12 @@ class RollingRestartCommandTest {
                 .mapToObj(index -> createNode("w" + index, "worker", NodeState.ACTIVE))
                 .toList();
         List<NodeStatus> current = IntStream.range(0, restartedCount)
-                .mapToObj(index -> createNode("w" + index, "worker", index < deadCount ? NodeState.DEAD : NodeState.DRAINED))
+                .mapToObj(index ->
+                        createNode("w" + index, "worker", index < deadCount ? NodeState.DEAD : NodeState.DRAINED))
                 .toList();
 
-        assertThat(RollingRestartCommand.listCrashedNodes(restarted, current)).isEqualTo(restarted.subList(0, expectedCount));
+        assertThat(RollingRestartCommand.listCrashedNodes(restarted, current))
+                .isEqualTo(restarted.subList(0, expectedCount));
     }
 
     /** A new leader lists a worker as dead until it has reconnected. */

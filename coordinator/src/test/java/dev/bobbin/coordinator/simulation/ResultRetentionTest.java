@@ -367,6 +367,63 @@ class ResultRetentionTest {
         assertThat(cluster.runUntilDone(waiting)).isGreaterThan(100_000);
     }
 
+    /** The query is admitted once the first result is idle, and then needs the quota of the second, which is read 100 s later. */
+    @Test
+    void waitForAQuotaAfterTheAdmissionHasItsOwnTimeout() throws IOException {
+        SimulatedCluster cluster = startWithQuota("maxSpoolSize");
+        createResult(cluster, "user", 30, false);
+        SimulatedClient second = createResult(cluster, "user", 26, false);
+        SimulatedClient large =
+                cluster.submit(QuerySpec.of(StageSpec.of(0, 25, List.of(), 10).withOutputBytes(MEGABYTE)));
+        cluster.events.runFor(100_000);
+        assertThat(findPageErrorName(cluster, second)).isEmpty();
+
+        cluster.runUntilDone(large);
+
+        assertThat(large.failure).isNull();
+    }
+
+    /** An outage does not count toward the idle time of the result that the query waits for. */
+    @ParameterizedTest
+    @CsvSource({", false", "maxSpoolSize, false", "maxSpoolSize, true"})
+    void waitForAQuotaOutlastsAnOutageOfTheGateways(String groupProperty, boolean reserving) throws IOException {
+        SimulatedCluster cluster = startWithQuota(groupProperty);
+        cluster.runUntilDone(cluster.submit(createResultSpec(50), Session.of("user", null, null, 0), 0L));
+        SimulatedClient second = cluster.submit(
+                reserving
+                        ? QuerySpec.of(StageSpec.of(0, 25, List.of(), 10).withOutputBytes(MEGABYTE))
+                        : createResultSpec(50));
+
+        cutOffGateways(cluster, 100_000);
+        cluster.runUntilDone(second);
+
+        assertThat(second.failure).isNull();
+    }
+
+    @Test
+    void longQueryWaitsForAResultThroughAnOutageOfTheGateways() {
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient overnight = cluster.submit(
+                QuerySpec.of(StageSpec.of(0, 400, List.of(), 20_000).withOutputBytes(MEGABYTE / 8)));
+        cluster.events.runFor(600_000);
+        int freeMegabytes = (int) (285 - cluster.getLeaderStatus().spoolUsedBytes() / MEGABYTE);
+        SimulatedClient holder =
+                cluster.submit(createResultSpec(freeMegabytes - 8), Session.of("holder", null, null, 0), 0L);
+        holder.abandonsResult = true;
+        cluster.runUntilDone(holder);
+
+        cutOffGateways(cluster, 280_000);
+        cluster.runUntilDone(overnight);
+
+        assertThat(overnight.failure).isNull();
+    }
+
+    private static void cutOffGateways(SimulatedCluster cluster, long outageMillis) {
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = true);
+        cluster.events.runFor(outageMillis);
+        cluster.coordinators.forEach(coordinator -> coordinator.isCutFromGateways = false);
+    }
+
     /** Each small query passes the large one, exceeds the quota and then waits for 150 s, since the first result is never idle. */
     @Test
     void laterQueriesDoNotExtendAWaitBehindAnEarlierOne() throws IOException {
@@ -635,14 +692,16 @@ class ResultRetentionTest {
 
     private static SimulatedClient createResult(
             SimulatedCluster cluster, Session session, int megabytes, boolean abandoned) {
-        SimulatedClient client = cluster.submit(
-                QuerySpec.of(
-                        StageSpec.of(0, 1, List.of(), 10),
-                        StageSpec.of(1, megabytes / 2, List.of(0), 10).withOutputBytes(MEGABYTE)),
-                session);
+        SimulatedClient client = cluster.submit(createResultSpec(megabytes), session);
         client.abandonsResult = abandoned;
         cluster.runUntilDone(client);
         return client;
+    }
+
+    private static QuerySpec createResultSpec(int megabytes) {
+        return QuerySpec.of(
+                StageSpec.of(0, 1, List.of(), 10),
+                StageSpec.of(1, megabytes / 2, List.of(0), 10).withOutputBytes(MEGABYTE));
     }
 
     private static Optional<String> findPageErrorName(SimulatedCluster cluster, SimulatedClient client) {

@@ -71,7 +71,8 @@ public final class ReadClassifier {
             return tokens.stream()
                     .dropWhile(token -> EXPLAIN_KEYWORDS.contains(token.getType()))
                     .limit(1)
-                    .anyMatch(token -> RESERVED_QUERY_KEYWORDS.contains(token.getType()) || token.getText().equals("("));
+                    .anyMatch(token -> RESERVED_QUERY_KEYWORDS.contains(token.getType())
+                            || token.getText().equals("("));
         }
         return QUERY_KEYWORDS.contains(tokens.getFirst().getType())
                 || tokens.getFirst().getText().equals("(");

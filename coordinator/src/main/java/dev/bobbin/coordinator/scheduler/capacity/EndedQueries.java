@@ -51,6 +51,9 @@ public final class EndedQueries {
     /** In the order of {@code lastRequestMillis}, so that a periodic check reads only the entries that are due. */
     private final SequencedMap<QueryId, Retention> retentions = new LinkedHashMap<>();
 
+    /** The time of each query's end or latest request. Unlike that of its {@link Retention}, no pause changes it. */
+    private final Map<QueryId, Long> requestMillisByQuery = new HashMap<>();
+
     private final Map<QueryOwner, Long> resultBytesByOwner = new HashMap<>();
 
     /** The sizes of the results that have left their quota. */
@@ -67,6 +70,7 @@ public final class EndedQueries {
     /** Called when the query has ended, and when its result has been released. */
     public void onQueryChanged(Query query) {
         retentions.putIfAbsent(query.getId(), startRetention(query, 0));
+        requestMillisByQuery.putIfAbsent(query.getId(), context.getMillis());
         if (query.findSuccessorId().isPresent()) {
             restartTimer(query.getId());
         }
@@ -80,6 +84,7 @@ public final class EndedQueries {
     }
 
     public void recordRequest(QueryId queryId) {
+        requestMillisByQuery.replace(queryId, context.getMillis());
         if (evictableBytesByQuery.containsKey(queryId)) {
             requestedEvictableIds.add(queryId);
         }
@@ -187,14 +192,22 @@ public final class EndedQueries {
                 .sum();
     }
 
-    /** Returns the size of the owners' results that were read to the end, and so become idle within {@code READ_RESULT_IDLE_MILLIS}. */
-    long sumReadResultBytes(Predicate<QueryOwner> owners) {
+    /** Returns the size of the results that count against a quota and match {@code filter}. */
+    long sumMatchingBytes(Predicate<Query> filter) {
         return retentions.values().stream()
-                .filter(retention -> retention.resultBytes() > 0
-                        && retention.query().getDelivery().fullyRead()
-                        && owners.test(QueryOwner.of(retention.query())))
+                .filter(retention -> retention.resultBytes() > 0 && filter.test(retention.query()))
                 .mapToLong(Retention::resultBytes)
                 .sum();
+    }
+
+    /**
+     * Returns whether only a pause or an outage of the gateways can keep the result from being idle at the timeout of a wait that began at
+     * {@code waitStartMillis}. The wait then goes on, since such a fault must not fail its query.
+     */
+    boolean isDueWithinWait(Query query, long waitStartMillis) {
+        return (query.getDelivery().fullyRead() || !query.isDetached())
+                && requestMillisByQuery.getOrDefault(query.getId(), Long.MAX_VALUE)
+                        <= waitStartMillis + context.getSettings().spoolSpaceTimeoutMillis();
     }
 
     /** Takes idle results of the owners out of their quotas, up to {@code neededBytes}, and returns their size. Their pages stay. */
@@ -237,11 +250,17 @@ public final class EndedQueries {
 
     /** Returns whether a query that has lacked {@code missingBytes} for {@code waitMillis} should wait until evictable results are idle. */
     boolean shouldAwaitEvictions(long missingBytes, long waitMillis) {
-        return waitMillis < UNREAD_RESULT_IDLE_MILLIS + context.getSettings().spoolSpaceTimeoutMillis()
-                && evictableBytesByQuery.values().stream()
-                                .mapToLong(Long::longValue)
-                                .sum()
-                        >= missingBytes;
+        boolean timedOut =
+                waitMillis >= UNREAD_RESULT_IDLE_MILLIS + context.getSettings().spoolSpaceTimeoutMillis();
+        return evictableBytesByQuery.entrySet().stream()
+                        .filter(entry -> !timedOut
+                                || isDueWithinWait(
+                                        requireNonNull(retentions.get(entry.getKey()))
+                                                .query(),
+                                        context.getMillis() - waitMillis))
+                        .mapToLong(Map.Entry::getValue)
+                        .sum()
+                >= missingBytes;
     }
 
     private void removeEvictableResult(QueryId queryId) {
@@ -326,6 +345,7 @@ public final class EndedQueries {
     private void forgetQuery(Query query) {
         setResultBytes(query, 0);
         retentions.remove(query.getId());
+        requestMillisByQuery.remove(query.getId());
         removeEvictableResult(query.getId());
         if (!query.getStages().isEmpty()) {
             spool.endExecution(query.getExecutionId());

@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.scheduler.capacity;
 
 import dev.bobbin.coordinator.CoordinatorErrorCode;
+import dev.bobbin.coordinator.scheduler.query.QueryOwner;
 import dev.bobbin.coordinator.scheduler.query.QueryRun;
 import dev.bobbin.coordinator.scheduler.term.LeaderContext;
 import dev.bobbin.coordinator.state.Query;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -19,11 +21,27 @@ final class QuotaWaits {
     /** A query that holds at most this fraction of the spool passes those that wait. */
     private static final double MAX_PASSING_FRACTION = 0.01;
 
-    /**
-     * @param progress the value of {@link Query#countProgress} at {@code startMillis}
-     * @param scopes the quotas that the query has exceeded since then
-     */
-    private record Timer(long startMillis, long progress, Set<QuotaScope> scopes) {}
+    /** One wait of a query for results. */
+    private static final class Timer {
+        final long startMillis;
+
+        /** The value of {@link Query#countProgress} at {@code startMillis}. */
+        final long progress;
+
+        /** The quotas that the query has exceeded since then. */
+        final Set<QuotaScope> scopes = new HashSet<>();
+
+        long deadlineMillis;
+
+        /** Whether the query has run after {@code deadlineMillis}. */
+        boolean expired;
+
+        Timer(long startMillis, long progress, long timeoutMillis) {
+            this.startMillis = startMillis;
+            this.progress = progress;
+            deadlineMillis = startMillis + timeoutMillis;
+        }
+    }
 
     private final LeaderContext context;
     private final SpoolCapacity capacity;
@@ -59,14 +77,27 @@ final class QuotaWaits {
 
     /** Starts the query's timeout, which ends the wait for a result that keeps getting requests. */
     boolean mayWait(QueryRun run, QuotaScope owners, long missingBytes) {
-        if (endedQueries.sumReadResultBytes(owners) < missingBytes) {
+        Predicate<Query> isRead = query -> query.getDelivery().fullyRead() && owners.test(QueryOwner.of(query));
+        if (endedQueries.sumMatchingBytes(isRead) < missingBytes) {
             return false;
         }
+        if (mayRestartTimer(run)) {
+            timers.remove(run);
+            order.remove(run);
+        }
         order.add(run);
-        timers.computeIfAbsent(
-                        run, _ -> new Timer(context.getMillis(), run.getState().countProgress(), new HashSet<>()))
-                .scopes()
-                .add(owners);
+        long marginMillis = context.getSettings().spoolSpaceTimeoutMillis();
+        Timer timer = timers.computeIfAbsent(
+                run,
+                _ -> new Timer(
+                        context.getMillis(),
+                        run.getState().countProgress(),
+                        EndedQueries.READ_RESULT_IDLE_MILLIS + marginMillis));
+        timer.scopes.add(owners);
+        if (endedQueries.sumMatchingBytes(isRead.and(query -> endedQueries.isDueWithinWait(query, timer.startMillis)))
+                >= missingBytes) {
+            timer.deadlineMillis = Math.max(timer.deadlineMillis, context.getMillis() + Math.max(1, marginMillis));
+        }
         return hasRunningTimer(run);
     }
 
@@ -84,7 +115,7 @@ final class QuotaWaits {
 
     private boolean hasPriority(QueryRun run, QuotaScope owners) {
         Timer timer = timers.get(run);
-        return timer != null && timer.scopes().contains(owners) && hasRunningTimer(run);
+        return timer != null && timer.scopes.contains(owners) && hasRunningTimer(run);
     }
 
     /** Suspends the query if it has a predecessor, whose space its {@code ownBytes} would take, and returns whether it did. */
@@ -98,24 +129,21 @@ final class QuotaWaits {
     }
 
     void removeEndedWaits() {
-        order.removeIf(run -> run.hasEnded() || mayRestartTimer(run));
+        timers.forEach((run, timer) -> timer.expired |= !hasRunningTimer(run) && !run.isWaiting());
+        order.removeIf(QueryRun::hasEnded);
         timers.keySet().retainAll(order);
     }
 
-    /** Without progress, a query whose last output is dropped at each wait could compute it forever. */
+    /** Without progress, a query whose last output is dropped at each wait could compute it forever. A queued query has no progress. */
     private boolean mayRestartTimer(QueryRun run) {
         Timer timer = timers.get(run);
         return timer != null
-                && !hasRunningTimer(run)
-                && !run.isWaiting()
-                && run.getState().countProgress() > timer.progress();
+                && (timer.expired || timer.progress == 0)
+                && run.getState().countProgress() > timer.progress;
     }
 
     private boolean hasRunningTimer(QueryRun run) {
         Timer timer = timers.get(run);
-        return timer != null
-                && context.getMillis() - timer.startMillis()
-                        < EndedQueries.READ_RESULT_IDLE_MILLIS
-                                + context.getSettings().spoolSpaceTimeoutMillis();
+        return timer != null && context.getMillis() < timer.deadlineMillis;
     }
 }

@@ -220,12 +220,13 @@ public final class SpaceShortages {
      */
     private boolean shouldWaitForResults(QueryRun run, long startMillis) {
         long outageMillis = context.getMillis() - startMillis;
-        return endedQueries.sumResultBytes(_ -> true) >= getMinUsefulBytes()
+        boolean timedOut = outageMillis
+                >= EndedQueries.UNREAD_RESULT_IDLE_MILLIS
+                        + context.getSettings().spoolSpaceTimeoutMillis();
+        return endedQueries.sumMatchingBytes(query -> !timedOut || endedQueries.isDueWithinWait(query, startMillis))
+                        >= getMinUsefulBytes()
                 && run.getState().getRunMillis(context.getEpochMillis()) - outageMillis
-                        >= EndedQueries.UNREAD_RESULT_IDLE_MILLIS
-                && outageMillis
-                        < EndedQueries.UNREAD_RESULT_IDLE_MILLIS
-                                + context.getSettings().spoolSpaceTimeoutMillis();
+                        >= EndedQueries.UNREAD_RESULT_IDLE_MILLIS;
     }
 
     private void failQuery(QueryRun queryToFail) {
