@@ -19,5 +19,8 @@ resumption. That length is now kept. The test is `queryThatStopsEveryLeaderOverA
 
 While the attempt runs, leaders that stop because of it and leaders that are killed at the same times write the same log. Only a control term without
 the attempt can tell them apart. That cancels the attempts of innocent queries, which P4 promises to continue, and a task that is longer than
-eight terms would never finish. `queryWhoseRunningAttemptStopsEveryLeaderFails` is an expected failure. An exception or a refused allocation
-while the scheduler handles the attempt's report does fail only its query.
+eight terms would never finish. `queryWhoseRunningAttemptStopsEveryLeaderFails` is an expected failure. An exception or an exhausted heap
+while the scheduler handles the attempt's report does fail only its query, so what remains is a crash of the JVM or an endless loop there.
+
+**Failed attempt:** A new leader canceled the attempts of each suspect that awaited its trial. Under a failover every 30 s, an innocent task of 10 minutes then
+had not finished after 20 minutes, and the expected failure still failed. `longTaskKeepsItsAttemptThroughRegularFailovers` now tests that promise.

@@ -12,6 +12,9 @@
   stalled spool node in the reference deployment. The gateways' store may be down at the same time, and no commit may depend on it.
 - **What remains:** The loss is undetected if no spool node could sync, and those three workers restart or were silent, and two coordinators
   return with old disks.
+- **Why no witness closes it:** A loss shows only in a node whose state differs from the run without the entry. Here no disk outside the coordinators accepts a write, their own are rolled
+  back, and every memory is cleared, so no such node exists. A further witness only adds one fault to that list. The alternative is to send no response while none can write, which withholds
+  the error that P5 promises for an outage of the spool.
 - **Cost:** If all spool disks hang at once, commits, errors and first pages wait until the stall is reported (20 s), or for at most 30 s. If all nodes stop, they wait for 2 to 4 s.
   The workers add one round trip then, or a second if they are silent. With a working spool nothing is sent. The format `worker-control` has two more messages.
 - **Test:** `LogLossTest.lossIsDetectedIfEverySyncTakesSeconds`, `lossIsDetectedIfTheSpoolNodesAreReconnecting`, `lossIsDetectedIfAllSpoolDisksAreStalled`

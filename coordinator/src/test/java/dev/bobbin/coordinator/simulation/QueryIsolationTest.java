@@ -188,6 +188,20 @@ class QueryIsolationTest {
     }
 
     @Test
+    void longTaskKeepsItsAttemptThroughRegularFailovers() {
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 600_000));
+
+        for (int failoverCount = 0; failoverCount < 40 && !client.isDone(); failoverCount++) {
+            cluster.events.runFor(30_000);
+            restartLeader();
+        }
+
+        assertThat(client.isDone()).isTrue();
+        assertThat(client.failure).isNull();
+        assertThat(cluster.startedAttempts).hasSize(1);
+    }
+
+    @Test
     void slowPlanningSurvivesRegularFailoversThatAreLongerThanTheStableTerm() {
         cluster.options.minPlanningMillis = 30_000;
         SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 1000));
