@@ -12,6 +12,7 @@ import dev.bobbin.coordinator.CoordinatorConfig;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
 import dev.bobbin.core.session.Session;
+import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.spi.ConnectorErrorCode;
 import dev.bobbin.spi.io.MountChecks;
 import dev.bobbin.spi.registry.CatalogLoader;
@@ -314,6 +315,38 @@ class CatalogFaultsIT {
             dropAndTryToPurge(isSameCluster ? original : copy, session);
 
             assertThat(directory).isDirectoryRecursivelyContaining("glob:**.parquet");
+        }
+    }
+
+    @Test
+    void receiptsNeedTheirTableOnlyIfTheLedgerIsPruned(@TempDir Path directory, @TempDir Path databaseDirectory)
+            throws Exception {
+        try (PostgresServer database = new PostgresServer(databaseDirectory);
+                Connection connection = DriverManager.getConnection(database.getUrl(), "bobbin", "");
+                Statement statement = connection.createStatement();
+                LocalQueryRunner owner = createOwner(database, "production", directory)) {
+            Session session = Session.of("test", "lake", "s", 0);
+            owner.execute("CREATE SCHEMA s", session);
+            owner.execute("CREATE TABLE t AS SELECT 1 x", session);
+            statement.execute(
+                    "CREATE USER tester; GRANT USAGE ON SCHEMA production TO tester; SET search_path = production; GRANT ALL ON %s TO tester"
+                            .formatted(String.join(", ", SECOND_RELEASE_TABLES)));
+            try (LocalQueryRunner restricted = new LocalQueryRunner(CatalogLoader.load(
+                    createConfiguration(database, "production", "tester", directory),
+                    MountChecks.NONE,
+                    () -> Optional.of("c1-1")))) {
+                restricted.execute("DROP TABLE t", session);
+                restricted.execute("CALL system.purge_garbage('s', 't')", session);
+            }
+
+            owner.execute("CREATE TABLE u AS SELECT 1 x", session);
+            statement.execute("DELETE FROM bobbin_commits");
+            owner.execute("DROP TABLE u", session);
+            owner.execute("CALL system.purge_garbage('s', 'u')", session);
+
+            assertThat(new LocalStorage().listAllFiles(directory.toString()).keySet())
+                    .anyMatch(file -> file.contains("/.receipts/"))
+                    .noneMatch(file -> file.endsWith(".parquet"));
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Keeps the location that a statement names away from files that the access rules do not cover. */
-record TableLocations(FileStorage storage, String root, DroppedTables droppedTables) {
+record TableLocations(FileStorage storage, String root, DroppedTables droppedTables, EnclosingTables enclosingTables) {
 
     /** Matches a path below the root that is in the catalog's log, or among the files of any table. */
     private static final Pattern RESERVED_PATH =
@@ -29,17 +29,20 @@ record TableLocations(FileStorage storage, String root, DroppedTables droppedTab
                     requested,
                     "is not empty. If it has the files of a failed query, resume_query continues that query, and kill_query deletes them");
         }
+        enclosingTables.checkNoneContains(root, location);
         return location;
     }
 
     /** Like {@link #checkLocation}, for the parent directory of a schema's new tables. */
-    static String checkSchemaLocation(Warehouse warehouse, String requested) {
+    static String checkSchemaLocation(Warehouse warehouse, EnclosingTables enclosingTables, String requested) {
         if (warehouse.holdsAllTables()) {
             throw new BobbinException(
                     StandardErrorCode.NOT_SUPPORTED,
                     "A schema's location needs a catalog of type iceberg-jdbc or iceberg-rest");
         }
-        return resolveLocation(warehouse.getRoot(), requested, "/table");
+        String location = resolveLocation(warehouse.getRoot(), requested, "/table");
+        enclosingTables.checkNoneContains(warehouse.getRoot(), location);
+        return location;
     }
 
     /** @param tablePath leads from {@code requested} to a table's directory */

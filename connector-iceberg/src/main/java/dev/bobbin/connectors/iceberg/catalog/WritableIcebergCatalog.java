@@ -116,6 +116,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
     private final GarbageRecorder garbage;
     private final CatalogOptions options;
     private final IcebergCollector collector;
+    private final EnclosingTables enclosingTables;
     private final ChangeGarbage changeGarbage;
 
     public WritableIcebergCatalog(
@@ -133,6 +134,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
         this.garbage = garbage;
         this.options = options;
         collector = new IcebergCollector(calls, this.metastore, garbage, otherCatalogs);
+        enclosingTables = new EnclosingTables(storage, otherCatalogs.catalogs());
         changeGarbage = new ChangeGarbage(calls, this.metastore, garbage, collector);
     }
 
@@ -162,7 +164,7 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
                         location == null
                                 ? null
                                 : TableLocations.checkSchemaLocation(
-                                        garbage.store().getWarehouse(), location)));
+                                        garbage.store().getWarehouse(), enclosingTables, location)));
     }
 
     @Override
@@ -227,7 +229,11 @@ public class WritableIcebergCatalog extends IcebergCatalog implements WritableCa
                 () -> metastore.get().chooseLocation(key, name, TableDefinitions.createSchema(definition, null)));
         return requested == null
                 ? chosen
-                : new TableLocations(storage, metastore.get().getLocationRoot(chosen), new DroppedTables(garbage))
+                : new TableLocations(
+                                storage,
+                                metastore.get().getLocationRoot(chosen),
+                                new DroppedTables(garbage),
+                                enclosingTables)
                         .checkLocation(requested, key);
     }
 
