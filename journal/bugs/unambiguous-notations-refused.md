@@ -1,15 +1,20 @@
-# Numbers and dates with only one reading could not be ordered or copied
+# Numbers and dates in a local notation could not be read late, ordered or copied
 
 - **Found by:** A developer, reviewing the [check of text order](spreadsheet-formats-compare-as-text.md) against the rule that ordinary input must work.
-- **Symptom:** `ORDER BY`, `CREATE TABLE AS` and materialized views failed for a CSV column with `n/a` among numbers, RFC 3339 timestamps, decimal commas
-  or `12/31/2024`. Every read failed if a sparse column had such values after the inspected rows. Two late cases were still ordered as text without an
-  error: numbers below 50,000 `NA`, and a second offset, as after a change of daylight saving time.
-- **Cause:** Inference recognized these values, but kept them as text and refused their order, although the column left no doubt.
-- **Fix:** `CellFormatInference` reads a column in two conventions, and converts it if only one fits all inspected values, or both give the same
-  values. Timestamps with an offset and markers of NULL need no convention. A later value must fit the column's `CellFormat`. A column without an
-  inspected value is searched for in 128 MB of the table. The refusal remains for columns with several readings.
-- **Failed attempts:** None was run. Marking the copied column in the new table was rejected, since it would only move the refusal. Converting every
-  match was rejected: `552 100 554` is a company number, `"1,2"` a list, and `2024.10.1` a version.
-- **Cost:** Such a column is no longer `varchar`, so a query that converts it with `replace` or `from_iso8601_timestamp` must drop that call, or declare
-  `varchar`. Beyond the searched bytes, the first number or date of a sparse column is still an error that names the declaration.
-- **Test:** `TextOrderTest`, of which 37 cases failed.
+- **Symptom:** Every read failed if a sparse CSV column had `12/31/2024`, or `n/a` and numbers, after the inspected rows. Two late cases were ordered as
+  text without an error: numbers below 50,000 `NA`, and a second offset, as after a change of daylight saving time. `ORDER BY`, `CREATE TABLE AS` and
+  materialized views fail for a column with `n/a` among numbers, RFC 3339 timestamps of several lengths, or decimal commas.
+- **Cause:** Whether a column may be ordered was decided from the first rows alone, and a scan could only fail for a value that contradicted them.
+- **Fix:** Inference reads on, up to 128 MB of the table, for a column that has no value, only markers, or one offset other than UTC's. Such a column
+  is then read as written, and only its order is refused. If rows remain unread, the order of a local offset is refused too.
+- **Failed attempt:** "Read numbers and dates whose notation has one reading" converted a column if exactly one of two conventions fitted all its
+  inspected values, and read markers as NULL and offsets as zones. That made the order and the copy work, and 49 of 75 variants of a CSV file gave the clean
+  file's result. Within minutes an independent tester of the file readers got five silently changed values: `AUD-1001` became -1001, the lists `12,345`
+  and `7,10` fractions, an IP address an integer, `12.03.2024` beside `03/25/2024` the 3rd of December, and the period `2024-05-01 09:00-10:30` a timestamp
+  with an offset. Each could have had a rule, but the next code would not. The type also changed with the data, as on the 13th of a month, and
+  queries that convert the documented `varchar` failed. "Keep local notations as text" removed it.
+- **Why the copy stays refused:** The copy would be ordinary text, with a silently wrong order, and the values cannot be converted safely. The error names
+  the column, the cause and three remedies.
+- **Cost:** The first query after a change of such a table reads up to 128 MB on the coordinator. Beyond those bytes, the first number or date of a sparse
+  column is still an error that names the declaration. A larger table with one fixed local offset needs a conversion or a declaration to be ordered.
+- **Test:** `TextOrderTest.readsButDoesNotOrderTheValuesAfterTheInspectedRows`; `readsTextExactlyAsWritten` has the tester's values.

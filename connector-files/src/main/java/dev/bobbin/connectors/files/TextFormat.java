@@ -141,15 +141,15 @@ final class TextFormat implements TableFormat {
         Map<String, Type> types = new LinkedHashMap<>();
         Map<String, TextColumn> sampledColumns = new HashMap<>();
         Map<String, Map<List<Integer>, String>> orderErrors = new HashMap<>();
-        Set<String> emptyNames = Set.copyOf(Maps.filterEntries(
+        Set<String> searchedNames = Set.copyOf(Maps.filterEntries(
                         inspection.columns(),
                         column -> declaration.inferColumns()
-                                && !column.getValue().hasValues()
+                                && column.getValue().needsLaterValues()
                                 && !declaration.columns().containsKey(column.getKey()))
                 .keySet());
-        boolean isSearchComplete = searchValues(directory, inspection, emptyNames, unreadableFiles);
+        boolean isSearchComplete = searchValues(directory, inspection, searchedNames, unreadableFiles);
         inspection.columns().forEach((name, inference) -> {
-            boolean complete = isInspectionComplete || (isSearchComplete && emptyNames.contains(name));
+            boolean complete = isInspectionComplete || (isSearchComplete && searchedNames.contains(name));
             TextColumn column = inference.toColumn(name, complete);
             Type type = inference.getType(complete);
             types.put(name, type);
@@ -178,7 +178,7 @@ final class TextFormat implements TableFormat {
                     null,
                     new RowRange(0, head.sampleEndOffset()),
                     head.pathColumns(),
-                    Maps.filterValues(sampledColumns, column -> column.format() != null),
+                    Map.of(),
                     false);
             return new TableSampler.Part(
                     head.inspectedRowCount(),

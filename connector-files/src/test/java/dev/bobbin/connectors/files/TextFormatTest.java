@@ -253,7 +253,7 @@ class TextFormatTest extends TextTableFixture {
 
     @Test
     void keepsAmbiguousValuesAsText() throws IOException {
-        writeFile("a.csv", "zip;day;amount;code\n01234;01/02/2024;1,500;12345678901234567890\n");
+        writeFile("a.csv", "zip;day;amount;code\n01234;01/02/2024;1,5;12345678901234567890\n");
         assertThat(describeColumns()).isEqualTo("zip varchar, day varchar, amount varchar, code varchar");
     }
 

@@ -102,15 +102,13 @@ class TextMisreadTest extends TextTableFixture {
             a.csv | c~250~250.0~250.10~8.5 | c varchar | 250~250.0~250.10~8.5
             a.csv | price,ratio~"12,50",0.125~"7,00",1.250 | price varchar, ratio double | 12,50,0.125~7,00,1.25
             a.csv | n,total~1.234,"1,250" | n double, total varchar | 1.234,1,250
-            a.csv | n,total~7.25,"1,250"~8,980 | n double, total bigint | 7.25,1250~8.0,980
-            a.csv | n;total~7.25;1,250 | n double, total varchar | 7.25,1,250
             a.csv | n,a,b~1,"",~"",x," "~,"", | n bigint, a varchar, b varchar | 1,,NULL~NULL,x, ~NULL,,NULL
             a.csv | c~10.50~0~0.00~9.5 | c double | 10.5~0.0~0.0~9.5
             a.csv | a;b~1.234;x~0.125;y | a double, b varchar | 1.234,x~0.125,y
             a.csv | n~1950~950~1.234 | n double | 1950.0~950.0~1.234
             a.csv | id,20ft~1,12t~2,11t | id bigint, 20ft varchar | 1,12t~2,11t
             a.csv | depot,08:00~A,00:12~B,00:10 | depot varchar, 08:00 varchar | A,00:12~B,00:10
-            a.csv | #code,weight~A,NA~B,3~C,4 | #code varchar, weight bigint | A,NULL~B,3~C,4
+            a.csv | #code,weight~A,NA~B,3~C,4 | #code varchar, weight varchar | A,NA~B,3~C,4
             a.csv | a,b~A,B~B,C | a varchar, b varchar | A,B~B,C
             a.csv | a,b,,~1,x,,~2, | a bigint, b varchar | 1,x~2,NULL
             a.csv | Depots~~name;city~A;Leeds~B;York | name varchar, city varchar | A,Leeds~B,York
@@ -167,6 +165,7 @@ class TextMisreadTest extends TextTableFixture {
     @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
             a.csv | 1, | 1,9
             a.csv | 1, | 1,2024-01-31
+            a.csv | 1,NA | 1,9
             a.csv | 1,250 | 1,250.00
             a.csv | 1,250 | 1,1.000
             a.csv | 1,250 | 1,1.5e3
@@ -250,6 +249,14 @@ class TextMisreadTest extends TextTableFixture {
     void refusesLateValuesThatWouldBeOrderedAsText(String values) throws IOException {
         writeFile("a.csv", "id;note\n" + "1;\n".repeat(50_000) + "2;" + values.replace("~", "\n2;") + "\n");
         assertThatThrownBy(this::readRows).hasMessageContainingAll("column note", "_schema.json");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"+02:00, true", "+00:00, false", "Z, false"})
+    void aLocalOffsetMayChangeAfterTheSearchedBytes(String offset, boolean isRefused) throws IOException {
+        writeFile("a.csv", "id,time\n" + ("1,2024-06-01T10:00:00" + offset + "\n").repeat(50_001));
+        Table table = Scans.getTable(createCatalog(), "s", "t");
+        assertThat(table.getOrderErrors(table.getColumns().getLast())).hasSize(isRefused ? 1 : 0);
     }
 
     @Test

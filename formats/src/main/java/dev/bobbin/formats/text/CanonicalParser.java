@@ -7,7 +7,6 @@ import dev.bobbin.core.type.CivilDates;
 import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.TimestampType;
-import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.BooleanVectorBuilder;
@@ -60,7 +59,6 @@ final class CanonicalParser {
     CanonicalParser(TextColumn column) {
         paddedScale = column.paddedScale();
         kind = switch (column.type()) {
-            case Type _ when column.format() != null -> Kind.OTHER;
             case VarcharType _ -> Kind.TEXT;
             case SimpleType.BOOLEAN -> Kind.BOOLEAN;
             case SimpleType.DOUBLE -> Kind.DOUBLE;

@@ -81,7 +81,6 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     private String firstRowLabel = "";
     private boolean hasRowNumbers;
     private boolean hasDecimalComma;
-    private boolean hasDecimalPoint;
 
     /** The offset of the last inspected row that has the label of a total, or -1. */
     private long labeledRowOffset = -1;
@@ -239,8 +238,6 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     public Map<String, TypeInference> orderColumns(Map<String, TypeInference> inferences) {
         if (hasDecimalComma) {
             inferences.values().forEach(TypeInference::addDecimalComma);
-        } else if (hasDecimalPoint && delimiter != ';') {
-            inferences.values().forEach(TypeInference::addDecimalPoint);
         }
         return Maps.toMap(columnIndexes.keySet(), name -> inferences.getOrDefault(name, new TypeInference()));
     }
@@ -412,7 +409,6 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
     /** Spreadsheets save with semicolons where {@code 1.234} means 1234. */
     private boolean mayGroupDigits(TextColumn column, int index) {
         return column.inferred()
-                && column.format() == null
                 && Types.isNumeric(column.type())
                 && (column.mayGroupDigits()
                         || (delimiter == ';' && !decimalPointsByIndex.computeIfAbsent(index, this::hasDecimalPoint)));
@@ -446,11 +442,10 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 String text = cells.getText(index).strip();
                 labeledRowOffset = CsvTotals.hasLabelWord(text) ? cells.offset() : labeledRowOffset;
                 hasDecimalComma = hasDecimalComma || DigitGrouping.mayHaveDecimalComma(text);
-                hasDecimalPoint = hasDecimalPoint || DigitGrouping.hasDecimalPoint(text);
                 if (mayBeCode(text)) {
                     inferences.apply(name).addCode();
                 } else if (!text.isEmpty() && !nullValues.contains(text)) {
-                    inferences.apply(name).addCell(text, rowCount == 1, delimiter == ';');
+                    inferences.apply(name).addCell(text, rowCount == 1);
                 }
             });
         }
@@ -517,7 +512,7 @@ public final class CsvRecords extends AbstractIterator<TextRecord> implements Te
                 return Value.of(text);
             }
             boolean ambiguous = column.inferred() && Types.isNumeric(column.type()) && mayBeCode(text);
-            return column.parseValue(column.type(), text, delimiter == ';')
+            return column.parseValue(column.type(), text)
                     .filter(_ -> !ambiguous)
                     .orElseThrow(() -> createError(column.describeMismatch(column.type(), cell)));
         }

@@ -12,7 +12,6 @@ import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
-import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
@@ -340,11 +339,13 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             String text = requireWellFormed(column, value.toText());
             boolean isString = value instanceof JsonValue.Scalar scalar && scalar.token() == JsonToken.VALUE_STRING;
             if (type == SimpleType.UNKNOWN) {
-                if (textColumns.contains(column.name()) || isLateText(value, isString)) {
+                TypeInference inference = new TypeInference();
+                describeValue(value, inference);
+                if (textColumns.contains(column.name()) || inference.getType(true) instanceof VarcharType) {
                     if (column.type() == SimpleType.UNKNOWN
                             && isString
                             && !text.isBlank()
-                            && !LocalNotations.isNullMarker(text)) {
+                            && !LocalNotations.isMarker(text)) {
                         textColumns.add(column.name());
                     }
                     return Value.of(text);
@@ -354,17 +355,8 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
             // A string such as "8471.30" among numbers may be a code.
             boolean mayBeCode = column.inferred() && isString && (Types.isNumeric(type) || type == SimpleType.BOOLEAN);
             return column.parseValue(type, text)
-                    .filter(parsed -> !mayBeCode || Value.isNull(parsed))
+                    .filter(_ -> !mayBeCode)
                     .orElseThrow(() -> createError(column.describeMismatch(type, text)));
-        }
-
-        /** Returns whether a part without a sampled value may return {@code value} as text. Timestamps of one offset have the right order. */
-        private static boolean isLateText(JsonValue value, boolean isString) {
-            TypeInference inference = new TypeInference();
-            describeValue(value, inference);
-            Type type = inference.getType(true);
-            return type instanceof VarcharType
-                    || (isString && type instanceof TimestampType timestamp && timestamp.withZone());
         }
 
         /** A JSON escape can spell half of a surrogate pair, which UTF-8 cannot encode. */

@@ -6,22 +6,19 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a column that is read as text has only numbers or dates, whose order as text is not their own. */
 final class LocalNotations {
     static final Pattern MISSING_VALUE =
             Pattern.compile("#?n/?a|nan|nat|null|nil|none|unknown|missing|\\\\N|[-?.]", Pattern.CASE_INSENSITIVE);
-    /** The markers that can mean nothing but NULL beside numbers or dates, unlike {@code -} and {@code none}, which may be zero. */
-    private static final Pattern NULL_MARKER = Pattern.compile("(?i:#?n/a|null)|NA|NaT|None|<NA>|\\\\N");
-
     private static final Pattern SPREADSHEET_ERROR = Pattern.compile("#[A-Z/0]{3,6}[!?]");
 
     /** Has no digit but an exponent after a slash, as in {@code kg/m3}, unlike a code. */
     private static final Pattern UNIT = Pattern.compile("[^\\d/]*+(?:/\\D*+[23]?)?|[ck]?m[23]");
 
-    private static final String CURRENCY = LocalNumbers.CURRENCY;
+    private static final String CURRENCY =
+            "(?:[A-Z]{0,2}\\p{Sc}|EUR|USD|GBP|CHF|JPY|CNY|INR|CAD|AUD|SEK|NOK|DKK|PLN|CZK|kr\\.?|zł)";
 
     /** Matches {@code 7,25}, {@code 1,250.5}, {@code 1 250,50 €}, {@code 1,20,000}, {@code (7.25)}, {@code 30,00-}, {@code 7%} and the zero {@code $ -}. */
     private static final Pattern NUMBER = Pattern.compile("[(+\\-−]?(?:" + CURRENCY
@@ -29,18 +26,27 @@ final class LocalNotations {
             + "(?:(?!\\1)[.,]\\d{1,38}(?:[eE][+-]\\d{1,3})?)?-?(?:\\h*+(?:%|" + CURRENCY + "))?\\)?"
             + "|" + CURRENCY + "\\h*+-|-\\h*+" + CURRENCY);
 
+    /** Codes and IP addresses that {@link #NUMBER} matches too. */
+    private static final Pattern CODE = Pattern.compile("[A-Z]{3}-?\\d++|kr\\d++|\\d{1,3}(?:\\.[12]\\d\\d){3}");
+
+    private static final String WEEKDAY = "(?:(?:mon|tue|wed|thu|fri|sat|sun)(?:day|sday|nesday|rsday|urday)?\\.?,? )?";
     private static final String DAY = "(?:0?[1-9]|[12]\\d|3[01])";
-    private static final String YEAR = LocalDates.YEAR;
+
+    /** Databases write the years 1 and 9999 for an open range. */
+    private static final String YEAR = "(?:1[7-9]\\d\\d|2\\d\\d\\d|0001|9999)";
+
     private static final String MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}\\.?";
 
     private static final String TIME = "\\d\\d?:\\d\\d(?::[\\d.]{2,12})?(?:\\h?[ap]m)?";
-    private static final String ZONE = "(?:z|utc|gmt|[a-z]{1,3}t|[+-]\\d\\d(?::?\\d\\d)?)";
+
+    private static final String ZONE = "(?:z|utc|[a-z]{1,3}t|[+-]\\d\\d(?::?\\d\\d)?)";
 
     /** A year of two digits needs slashes, a month's name or padding between points, since versions and codes have the other forms. */
     private static final Pattern DATE = Pattern.compile(
-            (LocalDates.WEEKDAY
-                            + "(?:D\\.? (?:de )?W (?:de )?Y|D([./-])D\\1Y|D/D/\\d\\d|(?:[0-2]\\d|3[01])\\.(?:0[1-9]|1[0-2])\\.\\d\\d|(?:D[ -])?M[ -](?:Y|\\d\\d)"
-                            + "|M D,? Y|Y([./-])D\\2D|M ++D H Z Y|M ++D H Y)(?:,?[ t](?:H|\\d\\d\\.[\\d.]{5,15} [ap]m)(?: ?Z)?)?|H")
+            (WEEKDAY
+                            + "(?:D(?:\\.|st|nd|rd|th|er)? (?:de )?W,? (?:de )?Y|Y[年년] ?D[月월] ?D[日일]|D([./-]|\\. )D\\1Y|D/D/\\d\\d"
+                            + "|(?:[0-2]\\d|3[01])\\.(?:0[1-9]|1[0-2])\\.\\d\\d|(?:D[ -])?M[ -](?:Y|\\d\\d)|D/?M/?Y|M ++D(?:st|nd|rd|th)?,? Y"
+                            + "|Y([./-]|\\. )D\\2D\\.?|M ++D H(?: Z)? Y)(?:(?:,? ++(?:at )?|[t:])(?:H|\\d\\d\\.[\\d.]{5,15} [ap]m)(?: ?Z)?)?|H")
                     .replace("D", DAY)
                     .replace("Y", YEAR)
                     .replace("M", MONTH)
@@ -48,6 +54,9 @@ final class LocalNotations {
                     .replace("Z", ZONE)
                     .replace("W", "\\p{L}{3,12}\\.?"),
             Pattern.CASE_INSENSITIVE);
+
+    /** Matches {@code 2024-05-01 09:00-10:30}, in which a period's end looks like an offset. */
+    private static final Pattern TIME_RANGE = Pattern.compile("[\\d./-]{8,10} \\d\\d?:\\d\\d ?-\\d\\d(?::\\d\\d)?");
 
     /** Those dates and times whose order as text is right. */
     private static final Pattern PADDED_DATE =
@@ -57,12 +66,14 @@ final class LocalNotations {
     private static final Pattern ZONED_TIMESTAMP = Pattern.compile(
             "\\d{4}-\\d\\d-\\d\\d([T ])(\\d\\d:[\\d:.]{2,18})(Z| ?UTC| ?[+-]\\d\\d(?::?\\d\\d)?| [A-Z]{1,3}T| [A-Z]\\w++/[\\w/]++)");
 
+    private static final Pattern UTC_SUFFIX = Pattern.compile("(?:Z|UTC|\\+00(?::?00)?)$");
+
     private enum Cause {
         OFFSET("timestamps with different offsets, zones or fractional digits"),
-        LOCAL_NUMBER("numbers whose separators or units allow several readings, such as 1,250 or 5%"),
-        LOCAL_DATE(
-                "dates or times that are not in the ISO format and allow several readings, such as 01/02/2024 or 31-Dec-24"),
-        MARKER("markers such as - among numbers or dates, which nullValues can name"),
+        LATE_OFFSET("timestamps whose offset from UTC may change after the inspected rows"),
+        LOCAL_NUMBER("numbers with separators or units, such as decimal commas"),
+        LOCAL_DATE("dates or times that are not in the ISO format"),
+        MARKER("markers such as n/a among numbers or dates, which nullValues can name"),
         FIRST_ROW("text in its first row, such as a unit, above numbers or dates");
 
         private final String description;
@@ -79,13 +90,8 @@ final class LocalNotations {
 
     static boolean isMarker(String text) {
         return MISSING_VALUE.matcher(text).matches()
-                || isNullMarker(text)
                 || NumberText.isNonFiniteWord(text)
                 || SPREADSHEET_ERROR.matcher(text).matches();
-    }
-
-    static boolean isNullMarker(String text) {
-        return text.length() <= "#N/A".length() && NULL_MARKER.matcher(text).matches();
     }
 
     /** Returns whether {@code text} alone shows that its column is not one of numbers or dates. */
@@ -101,7 +107,9 @@ final class LocalNotations {
         }
         NumberText number = NumberText.parse(text);
         Matcher zoned = ZONED_TIMESTAMP.matcher(text);
-        if (zoned.matches()) {
+        if (TIME_RANGE.matcher(text).matches()) {
+            hasOrdinaryText = true;
+        } else if (zoned.matches()) {
             valueCount++;
             // Only a letter sorts after the digits and the point of a longer time.
             addTimestampFormat(zoned.group(1)
@@ -116,8 +124,9 @@ final class LocalNotations {
             valueCount++;
         } else if (NUMBER.matcher(text).matches()) {
             valueCount++;
+            hasOrdinaryText = CODE.matcher(text).matches();
             causes.add(Cause.LOCAL_NUMBER);
-        } else if (DATE.matcher(text).matches() || isLocalDate(text)) {
+        } else if (DATE.matcher(text).matches()) {
             valueCount++;
             causes.add(Cause.LOCAL_DATE);
         } else if (isMarker(text)) {
@@ -127,11 +136,6 @@ final class LocalNotations {
         } else {
             hasOrdinaryText = true;
         }
-    }
-
-    private static boolean isLocalDate(String text) {
-        return Stream.of(CellFormat.Convention.values())
-                .anyMatch(convention -> LocalDates.parseDate(text, convention).isPresent());
     }
 
     private void addTimestampFormat(@Nullable String format) {
@@ -147,6 +151,18 @@ final class LocalNotations {
         return !hasOrdinaryText && valueCount > 0 && !causes.isEmpty();
     }
 
+    boolean hasOnlyMarkers() {
+        return !hasOrdinaryText && valueCount == 0 && causes.equals(EnumSet.of(Cause.MARKER));
+    }
+
+    /** Returns whether the values so far are timestamps with one offset, which daylight saving time may change. */
+    boolean mayChangeOffset() {
+        return !hasOrdinaryText
+                && causes.isEmpty()
+                && timestampFormat != null
+                && !UTC_SUFFIX.matcher(timestampFormat).find();
+    }
+
     void addOrdinaryText() {
         hasOrdinaryText = true;
     }
@@ -159,7 +175,10 @@ final class LocalNotations {
     }
 
     /** Returns what keeps the column's numbers or dates from being read as such. It names no value, which the user may not be allowed to see. */
-    Optional<String> describeCauses() {
+    Optional<String> describeCauses(boolean complete) {
+        if (!complete && mayChangeOffset()) {
+            return Optional.of(Cause.LATE_OFFSET.description);
+        }
         return hasOrdinaryText || valueCount < 2 || causes.isEmpty()
                 ? Optional.empty()
                 : Optional.of(causes.stream().map(cause -> cause.description).collect(Collectors.joining(", and ")));

@@ -7,7 +7,6 @@ import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
 import dev.bobbin.core.vector.Value;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A column of a text table, with the spellings that it accepts.
@@ -16,42 +15,18 @@ import org.jspecify.annotations.Nullable;
  * @param inferred whether the type comes from a sample. Such a column refuses a value that would have changed its type, as {@code 02134} would.
  * @param paddedScale the number of fractional digits to which the sample pads numbers with zeros, or {@link #ANY_SCALE}
  * @param mayGroupDigits whether the sample leaves open if {@code 1.234} in a CSV file is a fraction or the integer 1234
- * @param format null unless the column's numbers or dates are in a local notation
  */
-public record TextColumn(
-        String name,
-        Type type,
-        boolean inferred,
-        int paddedScale,
-        boolean mayGroupDigits,
-        @Nullable CellFormat format) {
+public record TextColumn(String name, Type type, boolean inferred, int paddedScale, boolean mayGroupDigits) {
     public static final int ANY_SCALE = 0;
 
     /** Creates a column of which a sample says no more than its type. */
     public static TextColumn of(String name, Type type, boolean inferred) {
-        return new TextColumn(name, type, inferred, ANY_SCALE, false, null);
+        return new TextColumn(name, type, inferred, ANY_SCALE, false);
     }
 
     /** Returns the value that {@code text} spells in {@code valueType}, which is the column's type or a part of it. */
     Optional<Value> parseValue(Type valueType, String text) {
-        return parseValue(valueType, text, false);
-    }
-
-    /** @param hasSemicolons whether that is the file's delimiter */
-    Optional<Value> parseValue(Type valueType, String text, boolean hasSemicolons) {
-        Optional<String> canonical = format == null ? Optional.of(text) : format.toCanonicalText(text, hasSemicolons);
-        return canonical
-                .flatMap(value -> parseCanonicalText(valueType, value))
-                .or(() -> inferred && TypeInference.acceptsNullMarkers(valueType) && LocalNotations.isNullMarker(text)
-                        ? Optional.of(Value.NULL)
-                        : Optional.empty());
-    }
-
-    private Optional<Value> parseCanonicalText(Type valueType, String text) {
-        if (valueType instanceof TimestampType timestamp && timestamp.withZone()) {
-            return TextValues.parseZonedTimestamp(timestamp, text);
-        }
-        if (inferred && format == null && valueType instanceof TimestampType && text.indexOf(':') < 0) {
+        if (inferred && valueType instanceof TimestampType && text.indexOf(':') < 0) {
             return Optional.empty();
         }
         if (inferred && Types.isNumeric(valueType) && !NumberText.isNonFiniteWord(text)) {

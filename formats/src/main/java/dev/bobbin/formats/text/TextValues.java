@@ -6,7 +6,6 @@ import dev.bobbin.core.type.DecimalType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
-import dev.bobbin.core.type.TimeZones;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.Types;
@@ -31,11 +30,6 @@ import tools.jackson.core.io.NumberInput;
 public final class TextValues {
     static final TimestampType INFERRED_TIMESTAMP = new TimestampType(TimestampType.MAX_SHORT_PRECISION, false);
 
-    static final TimestampType MICROSECOND_INSTANT = new TimestampType(TimestampType.MAX_SHORT_PRECISION, true);
-    static final TimestampType NANOSECOND_INSTANT = new TimestampType(9, true);
-
-    private static final Pattern ZONED_TIMESTAMP =
-            Pattern.compile("(\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d:[\\d:.]{2,15})(?:Z| ?UTC| ?([+-]\\d\\d(?::?\\d\\d)?))");
     private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
     private static final Pattern TIMESTAMP =
             Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?");
@@ -51,7 +45,7 @@ public final class TextValues {
             case ArrayType array -> isSupported(array.elementType());
             case MapType map -> map.keyType().equals(VarcharType.VARCHAR) && isSupported(map.valueType());
             case RowType row -> row.getFieldTypes().stream().allMatch(TextValues::isSupported);
-            case TimestampType _ -> true;
+            case TimestampType timestamp -> !timestamp.withZone();
             default ->
                 Types.isNumeric(type)
                         || type == SimpleType.BOOLEAN
@@ -92,33 +86,6 @@ public final class TextValues {
         } catch (ArithmeticException _) {
             return Optional.empty();
         }
-    }
-
-    /** Like {@link #parse} for a timestamp with an offset, which becomes its zone. */
-    static Optional<Value> parseZonedTimestamp(TimestampType type, String text) {
-        Matcher zoned = ZONED_TIMESTAMP.matcher(text);
-        Value local = zoned.matches()
-                ? parse(new TimestampType(type.precision(), false), zoned.group(1))
-                        .orElse(null)
-                : null;
-        if (local == null) {
-            return Optional.empty();
-        }
-        ZoneOffset offset;
-        try {
-            offset = zoned.group(2) == null ? ZoneOffset.UTC : ZoneOffset.of(zoned.group(2));
-        } catch (DateTimeException _) {
-            return Optional.empty();
-        }
-        if (Math.abs(offset.getTotalSeconds()) > 60 * TimeZones.MAX_OFFSET_MINUTES) {
-            return Optional.empty();
-        }
-        Value.Int128Value wide = local instanceof Value.LongValue(long micros)
-                ? new Value.Int128Value(micros, 0)
-                : (Value.Int128Value) local;
-        return Optional.of(new Value.Int128Value(
-                wide.high() - TimeUnit.SECONDS.toMicros(offset.getTotalSeconds()),
-                wide.low() | Integer.toUnsignedLong(TimeZones.getKey(offset))));
     }
 
     private static long addDays(long micros, long dayCount) {

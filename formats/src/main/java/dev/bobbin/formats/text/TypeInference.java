@@ -6,7 +6,6 @@ import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
-import dev.bobbin.core.type.Types;
 import dev.bobbin.core.type.VarcharType;
 import java.util.Collection;
 import java.util.EnumSet;
@@ -34,7 +33,6 @@ public final class TypeInference {
         NUMBER,
         DATE,
         TIMESTAMP,
-        INSTANT,
         TEXT,
         ARRAY,
         OBJECT
@@ -53,19 +51,10 @@ public final class TypeInference {
     /** Whether a value is {@code inf} or {@code nan}, which is a number only beside other numbers. */
     private boolean hasNonFiniteWord;
 
-    private boolean hasNanosecondInstant;
-    private boolean hasNullMarker;
-    private boolean hasString;
-    private boolean hasOtherJsonValue;
-
-    /** Null until a value can be in a local notation. */
-    private @Nullable CellFormatInference formats;
-
     private long objectCount;
     private long entryCount;
 
     void addKind(Kind kind) {
-        hasOtherJsonValue = true;
         kinds.add(kind);
     }
 
@@ -85,63 +74,43 @@ public final class TypeInference {
 
     /** Adds a number or a boolean of a JSON file. */
     void addLiteral(String text) {
-        hasOtherJsonValue = true;
         addText(text, false);
         notations.addValue(text, false);
     }
 
-    /** Adds a value that was converted from a local notation. */
-    void addCanonicalText(String text) {
-        if (!addInstant(text)) {
-            addText(text, false);
-        }
+    /** Returns whether the values so far leave the type open, or whether their order as text is right. */
+    public boolean needsLaterValues() {
+        return !hasValues() || mayChangeOffset();
     }
 
-    /** Returns false unless {@code text} is a timestamp with an offset. */
-    private boolean addInstant(String text) {
-        if (kinds.contains(Kind.TEXT)
-                || TextValues.parseZonedTimestamp(TextValues.NANOSECOND_INSTANT, text)
-                        .isEmpty()) {
-            return false;
-        }
-        kinds.add(Kind.INSTANT);
-        hasNanosecondInstant = hasNanosecondInstant
-                || TextValues.parseZonedTimestamp(TextValues.MICROSECOND_INSTANT, text)
-                        .isEmpty();
-        return true;
+    private boolean hasValues() {
+        return !kinds.isEmpty() && !(kinds.equals(EnumSet.of(Kind.TEXT)) && notations.hasOnlyMarkers());
+    }
+
+    private boolean mayChangeOffset() {
+        return notations.mayChangeOffset()
+                || (elements != null && elements.mayChangeOffset())
+                || fields.values().stream().anyMatch(TypeInference::mayChangeOffset);
     }
 
     /** Adds a cell of a CSV file. */
-    void addCell(String text, boolean isInFirstRow, boolean hasSemicolons) {
-        notations.addValue(text, isInFirstRow);
-        if (LocalNotations.isNullMarker(text)) {
-            hasNullMarker = true;
-            return;
-        }
-        getFormats().addCell(text, hasSemicolons);
+    void addCell(String text, boolean isInFirstRow) {
         if (NumberText.isNonFiniteWord(text) && NumberText.parse(text) == null) {
             hasNonFiniteWord = true;
-        } else if (!addInstant(text)) {
+        } else {
             addText(text, true);
         }
+        notations.addValue(text, isInFirstRow);
     }
 
     /** Adds a string of a JSON file, whose syntax says that it is no number. */
     void addString(String text) {
         Kind kind = TextValues.classifyText(text);
+        kinds.add(kind == Kind.DATE || kind == Kind.TIMESTAMP ? kind : Kind.TEXT);
         if (kind == Kind.NUMBER) {
             notations.addOrdinaryText();
         } else {
             notations.addValue(text, false);
-        }
-        if (LocalNotations.isNullMarker(text)) {
-            hasNullMarker = true;
-            return;
-        }
-        hasString = true;
-        getFormats().addCell(text, false);
-        if (!addInstant(text)) {
-            kinds.add(kind == Kind.DATE || kind == Kind.TIMESTAMP ? kind : Kind.TEXT);
         }
     }
 
@@ -149,57 +118,27 @@ public final class TypeInference {
     void addCode() {
         kinds.add(Kind.TEXT);
         notations.addOrdinaryText();
-        getFormats().addOtherValue();
-    }
-
-    private CellFormatInference getFormats() {
-        if (formats == null) {
-            formats = new CellFormatInference();
-        }
-        return formats;
-    }
-
-    /** Returns whether a value other than a marker of NULL was added. */
-    public boolean hasValues() {
-        return !kinds.isEmpty() || hasNonFiniteWord;
-    }
-
-    static boolean acceptsNullMarkers(Type type) {
-        return Types.isNumeric(type) || Types.isDateTime(type);
-    }
-
-    /** Returns the type of the values of {@link #addCanonicalText}. Spreadsheets omit the time of a midnight. */
-    Optional<Type> findCanonicalType() {
-        return kinds.equals(EnumSet.of(Kind.DATE, Kind.TIMESTAMP))
-                ? Optional.of(TextValues.INFERRED_TIMESTAMP)
-                : Optional.of(getType(true)).filter(TypeInference::acceptsNullMarkers);
-    }
-
-    /** Returns the type of a top-level column in a local notation. The strings of a JSON file can only be dates. */
-    private Optional<Type> findLocalType() {
-        return formats == null || !kinds.contains(Kind.TEXT) || hasOtherJsonValue
-                ? Optional.empty()
-                : formats.findType().filter(type -> !hasString || Types.isDateTime(type));
     }
 
     /** Returns why parts of the column are {@code varchar} although their values are numbers or dates, by the indexes of the row fields that lead to them. */
     public Map<List<Integer>, String> listTextCauses(boolean complete) {
         Map<List<Integer>, String> causes = new LinkedHashMap<>();
-        addTextCauses(getType(complete), List.of(), causes);
+        addTextCauses(getType(complete), List.of(), complete, causes);
         return causes;
     }
 
-    private void addTextCauses(Type type, List<Integer> path, Map<List<Integer>, String> causes) {
+    private void addTextCauses(Type type, List<Integer> path, boolean complete, Map<List<Integer>, String> causes) {
         switch (type) {
-            case VarcharType _ -> findTextCause().ifPresent(cause -> causes.put(path, cause));
-            case ArrayType array -> getElements().addTextCauses(array.elementType(), path, causes);
-            case MapType mapType -> getElements().addTextCauses(mapType.valueType(), path, causes);
+            case VarcharType _ -> findTextCause(complete).ifPresent(cause -> causes.put(path, cause));
+            case ArrayType array -> getElements().addTextCauses(array.elementType(), path, complete, causes);
+            case MapType mapType -> getElements().addTextCauses(mapType.valueType(), path, complete, causes);
             case RowType row -> {
                 int index = 0;
                 for (TypeInference field : fields.values()) {
                     field.addTextCauses(
                             row.fields().get(index).type(),
                             Stream.concat(path.stream(), Stream.of(index++)).toList(),
+                            complete,
                             causes);
                 }
             }
@@ -207,10 +146,10 @@ public final class TypeInference {
         }
     }
 
-    private Optional<String> findTextCause() {
+    private Optional<String> findTextCause(boolean complete) {
         return kinds.equals(EnumSet.of(Kind.NUMBER))
                 ? Optional.of("numbers that may be codes, such as 10.50 beside 3.5, or that have too many digits")
-                : notations.describeCauses();
+                : notations.describeCauses(complete);
     }
 
     /** See {@link NumberInference#addDecimalComma}. */
@@ -218,16 +157,9 @@ public final class TypeInference {
         numbers.addDecimalComma();
     }
 
-    /** See {@link CellFormatInference#addDecimalPoint}. */
-    void addDecimalPoint() {
-        if (formats != null) {
-            formats.addDecimalPoint();
-        }
-    }
-
     /** Registers an object, whose values the caller then adds to {@link #getField}. */
     void addObject(Set<String> keys) {
-        addKind(Kind.OBJECT);
+        kinds.add(Kind.OBJECT);
         objectCount++;
         entryCount += keys.size();
         if (keys.contains("")
@@ -259,13 +191,6 @@ public final class TypeInference {
         numbers.addAll(other.numbers);
         notations.addAll(other.notations);
         hasNonFiniteWord |= other.hasNonFiniteWord;
-        hasNanosecondInstant |= other.hasNanosecondInstant;
-        hasNullMarker |= other.hasNullMarker;
-        hasString |= other.hasString;
-        hasOtherJsonValue |= other.hasOtherJsonValue;
-        if (other.formats != null) {
-            getFormats().addAll(other.formats);
-        }
         objectCount += other.objectCount;
         entryCount += other.entryCount;
         if (other.map) {
@@ -279,23 +204,13 @@ public final class TypeInference {
 
     /** @param complete whether every row of the table was inspected */
     public TextColumn toColumn(String name, boolean complete) {
-        Optional<Type> localType = findLocalType();
-        if (localType.isPresent()) {
-            return new TextColumn(
-                    name,
-                    localType.get(),
-                    true,
-                    TextColumn.ANY_SCALE,
-                    false,
-                    getFormats().getFormat());
-        }
         Type type = getType(complete, complete ? VarcharType.VARCHAR : SimpleType.UNKNOWN);
-        return new TextColumn(name, type, true, numbers.getPaddedScale(complete), numbers.mayGroupDigits(), null);
+        return new TextColumn(name, type, true, numbers.getPaddedScale(complete), numbers.mayGroupDigits());
     }
 
     /** Returns the SQL type, in which a column or field without values is {@code varchar}. */
     public Type getType(boolean complete) {
-        return findLocalType().orElseGet(() -> getType(complete, VarcharType.VARCHAR));
+        return getType(complete, VarcharType.VARCHAR);
     }
 
     /** Returns the type of a column that has exactly the values {@code texts}. */
@@ -312,20 +227,18 @@ public final class TypeInference {
                     ? numbers.getTypeBesideNonFinite(complete)
                     : VarcharType.VARCHAR;
         }
-        if (kinds.isEmpty()) {
+        if (!hasValues()) {
             return emptyType;
         }
-        Type type = switch (kinds.size() == 1 ? Iterables.getOnlyElement(kinds) : Kind.TEXT) {
+        return switch (kinds.size() == 1 ? Iterables.getOnlyElement(kinds) : Kind.TEXT) {
             case BOOLEAN -> SimpleType.BOOLEAN;
             case NUMBER -> numbers.getType(complete);
             case DATE -> SimpleType.DATE;
             case TIMESTAMP -> TextValues.INFERRED_TIMESTAMP;
-            case INSTANT -> hasNanosecondInstant ? TextValues.NANOSECOND_INSTANT : TextValues.MICROSECOND_INSTANT;
             case TEXT -> VarcharType.VARCHAR;
             case ARRAY -> new ArrayType(getElements().getType(complete, emptyType));
             case OBJECT -> getObjectType(complete, emptyType);
         };
-        return hasNullMarker && !acceptsNullMarkers(type) ? VarcharType.VARCHAR : type;
     }
 
     private Type getObjectType(boolean complete, Type emptyType) {

@@ -53,7 +53,7 @@ class CanonicalParserTest {
         SplittableRandom random = new SplittableRandom(1);
         int acceptedCount = 0;
         for (int i = 0; i < 10_000; i++) {
-            TextColumn column = new TextColumn("c", type, random.nextBoolean(), random.nextInt(3), false, null);
+            TextColumn column = new TextColumn("c", type, random.nextBoolean(), random.nextInt(3), false);
             String text = mutateText(spellings.get(random.nextInt(spellings.size())), random);
             byte[] data = ("9" + text).getBytes(UTF_8);
             VectorBuilder builder = VectorBuilder.create(type, 1);

@@ -62,116 +62,37 @@ class TextOrderTest {
         }
     }
 
-    /** {@code cleanValues} is a list of SQL literals. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            7,25~19,99~1250,5 | 7.25e0, 19.99e0, 1250.5e0
-            7,25~1.234~n/a~1,5E+03 | 7.25e0, 1234e0, NULL, 1500e0
-            7.25~1,250.5~−3 | 7.25e0, 1250.5e0, -3e0
-            980~1,250,000 | 980, 1250000
-            980~1'250 | 980, 1250
-            7 €~1.250,50 €~30,00- | 7e0, 1250.5e0, -30e0
-            $9.50~$1,200.00~$-~($19.99)~-$2 | 9.5e0, 1200e0, 0e0, -19.99e0, -2e0
-            9~n/a~10~NA~NULL~\\N~#N/A | 9, NULL, 10, NULL, NULL, NULL, NULL
-            2024-01-01~NaT | DATE '2024-01-01', NULL
-            31.12.2023~01.04.2024 | DATE '2023-12-31', DATE '2024-04-01'
-            12/31/2024~1/4/2024~12/31/9999~2024-02-03 | DATE '2024-12-31', DATE '2024-01-04', DATE '9999-12-31', DATE '2024-02-03'
-            12/31/2023 9:05 PM~4/19/2024 12:00:01 AM~4/20/2024 | TIMESTAMP '2023-12-31 21:05', TIMESTAMP '2024-04-19 00:00:01', TIMESTAMP '2024-04-20 00:00'
-            31-Dec-2023~Apr 19, 2024~Tuesday, December 31, 2024~01FEB2024 | DATE '2023-12-31', DATE '2024-04-19', DATE '2024-12-31', DATE '2024-02-01'
-            2024/9/30~2024/12/25 | DATE '2024-09-30', DATE '2024-12-25'
-            9. März 2024~12. Dezember 2023~1 févr. 2024 | DATE '2024-03-09', DATE '2023-12-12', DATE '2024-02-01'
-            2024年9月3日~2024年12月25日 | DATE '2024-09-03', DATE '2024-12-25'
-            2024-10-27 02:30:00+02~2024-10-27 02:10:00+01 | TIMESTAMP '2024-10-27 02:30 +02:00', TIMESTAMP '2024-10-27 02:10 +01:00'
-            2024-01-01T10:00:00Z~2024-01-01T10:00:00.5Z | TIMESTAMP '2024-01-01 10:00 UTC', TIMESTAMP '2024-01-01 10:00:00.5 UTC'
-            2024-01-01T10:00:00Z~2024-01-01T10:00:00.123456789Z | TIMESTAMP '2024-01-01 10:00 UTC', TIMESTAMP '2024-01-01 10:00:00.123456789 UTC'
-            Tue, 31 Dec 2024 10:00:00 GMT~01/Feb/2024:10:00:00 -0500 | TIMESTAMP '2024-12-31 10:00 UTC', TIMESTAMP '2024-02-01 10:00 -05:00'
-            """)
-    void readsAndCopiesANotationWithOneReading(String values, String cleanValues) throws IOException {
-        writeValues(values);
-        String template = "SELECT * FROM (%s) u(value) ORDER BY value";
-        assertThat(executeQuery(template.formatted("SELECT value FROM t")))
-                .isEqualTo(executeQuery(template.formatted("VALUES " + cleanValues)));
-        assertThat(executeChange("CREATE TABLE lake.s.copy AS TABLE t")).isEmpty();
-        assertThat(executeChange("CREATE MATERIALIZED VIEW lake.s.view AS TABLE f.s.t"))
-                .isEmpty();
-        assertThat(executeChange("REFRESH MATERIALIZED VIEW lake.s.view")).isEmpty();
-        assertThat(executeQuery("SELECT count(*) FROM lake.s.copy WHERE value = (SELECT min(value) FROM t)"))
-                .isEqualTo(executeQuery("VALUES 1"));
-    }
-
-    @Test
-    void readsJsonNotationsWithOneReading() throws IOException {
-        writeFile("a.jsonl", """
-                {"day": "12/31/2023", "count": 9, "event": {"time": "2024-01-01T10:00:00.5Z"}}
-                {"day": "4/19/2024", "count": "n/a", "event": {"time": "2024-01-01T10:00:00Z"}}
-                {"day": "N/A", "count": 10}
-                """);
-        assertThat(executeQuery("SELECT max(day), max(count), max(event.time) FROM t"))
-                .isEqualTo(executeQuery("VALUES (DATE '2024-04-19', 10, TIMESTAMP '2024-01-01 10:00:00.5 UTC')"));
-    }
-
-    @Test
-    void refusesTheOrderOfJsonNumbersBesideAnAmbiguousMarker() throws IOException {
-        writeFile("a.jsonl", "{\"value\": 9}\n{\"value\": \"-\"}\n{\"value\": 10}\n");
-        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining("markers");
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            `` | 12/31/2024~4/19/2025 | DATE '2025-04-19'
-            `` | 2024-01-01T10:00:00.5Z~2024-01-01T10:00:00Z | TIMESTAMP '2024-01-01 10:00:00.5 UTC'
-            NA | 9~10 | 10
-            9 | n/a~10 | 10
-            12/31/2024 | 1/2/2025 | DATE '2025-01-02'
-            2024-10-27 02:30:00+02 | 2024-10-27 02:10:00+01 | TIMESTAMP '2024-10-27 02:10 +01:00'
-            """)
-    void ordersTheValuesAfterTheInspectedRows(String firstValue, String lateValues, String maximum) throws IOException {
-        writeValues((firstValue + "~").repeat(60_000) + lateValues);
-        assertThat(executeQuery("SELECT max(value) FROM t")).isEqualTo(executeQuery("VALUES " + maximum));
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            12/31/2024 | 31/12/2024
-            7,25 | 7.25
-            $7.25 | €7.25
-            $7 | $1,250
-            """)
-    void refusesALateValueInAnotherNotation(String firstValue, String lateValue) throws IOException {
-        writeValues((firstValue + "~").repeat(60_000) + lateValue);
-        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t"))
-                .hasMessageContainingAll(lateValue, "line 60002");
-    }
-
-    @Test
-    void keepsCommasThatMaySeparateAList() throws IOException {
-        writeFile("a.csv", "id,value\n1,\"1,2\"\n2,3\n");
-        assertThat(executeQuery("SELECT value FROM t")).isEqualTo(executeQuery("VALUES '1,2', '3'"));
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            1,250~980 | separators
-            552 100 554~732 829 320 | separators
-            (1)~(12) | separators
-            $7~€19.99 | units
-            5%~12% | units
-            01/02/2024~03/04/2024 | dates
-            12/31/2024~31/12/2024 | dates
+            7,25~19,99~1250,5 | decimal commas
+            7.25~1,250.5 | separators
+            7 €~1.250,50 € | units
+            $7~(19.99)~5% | units
+            31.12.2023~19.04.2024 | dates
             12/31/23 9:05 PM~4/19/24 10:00 AM | dates
             31-Dec-23~Apr 19, 2024 | dates
-            31.12.23~19.04.24 | dates
-            31-DEC-24 10.00.00.000000 AM~01-FEB-25 09.00.00.000000 PM | dates
-            Tue Dec 31 10:00:00 CST 2024~Sat Feb 01 10:00:00 CST 2025 | dates
-            12/31/2024 10:00 CST~2/1/2025 10:00 CST | dates
+            2024/9/30~2024/12/25 | dates
             Jan-24~Dec-24 | dates
             9:30~14:15 | times
-            2024-01-01 10:00:00 Asia/Tokyo~2024-01-01 09:00:00 Europe/Paris | offsets
+            2024-10-27 02:30:00+02~2024-10-27 02:10:00+01 | offsets
+            2024-01-01T10:00:00+02:00~2024-01-01T09:00:00Z | offsets
+            2024-01-01T10:00:00Z~2024-01-01T10:00:00.5Z | offsets
+            9. März 2024~12. Dezember 2023~1 févr. 2024 | dates
+            2024年9月3日~2024年12月25日 | dates
+            $9.50~$1,200.00~$-  | units
             R$ 9,50~30,00-~1,20,000~9.50 EUR | units
             2024-01-01~nan~NaN~NaT~2024-05-01 | markers
             kg/m3~9~20 | first row
             EUR~7.25~19.99 | first row
-            9~-~10~#DIV/0! | markers
+            7.25~−3 | separators
+            31.12.23~19.04.24 | dates
+            12/31/2024~12/31/9999~1/1/1753 | dates
+            Tuesday, December 31, 2024~1st February 2025~01FEB2024~31. 12. 2024 | dates
+            31-DEC-24 10.00.00.000000 AM~01-FEB-25 09.00.00.000000 PM | dates
+            Tue Dec 31 10:00:00 CST 2024~Sat Feb  1 10:00:00 2025 | dates
+            Tue, 31 Dec 2024 10:00:00 GMT~01/Feb/2024:10:00:00 -0500~12/31/2024 10:00 CST | dates
+            2024-01-01 10:00:00 Asia/Tokyo~2024-01-01 09:00:00 Europe/Paris | offsets
+            9~n/a~10~#DIV/0! | markers
             10.50~10.5~9.25 | codes
             """)
     void refusesTheOrderUntilTextIsDeclared(String values, String cause) throws IOException {
@@ -196,14 +117,19 @@ class TextOrderTest {
                 "20-00-00~12-11-10",
                 "none~unknown",
                 "INF~INF",
-                "NA~EU",
-                "NA~NA",
-                "2024.04.19~2024.11.25",
+                "2024-01-01T10:00:00.250Z~2024-01-01T10:00:00.500Z",
+                "2024-01-01 10:00:00+01~2024-01-01 10:00:00.5+01",
                 "12 High Street~9 Mill Lane",
                 "12 Main~9 Elm",
                 "9A~12A",
+                "NA~EU",
+                "AUD-1001~AUD-17",
+                "CAD1001~CAD22",
+                "10.100.200.150~10.100.200.151",
+                "2024-05-01 09:00-10:30~2024-05-01 11:00-12:00",
                 "36 months~60 months",
-                "09:30~14:15"
+                "09:30~14:15",
+                "2024/04/19~2024/11/25"
             })
     void ordersOrdinaryText(String values) throws IOException {
         writeValues(values);
@@ -228,7 +154,7 @@ class TextOrderTest {
                 "WITH c AS (SELECT value v, random() r FROM t) SELECT a.r FROM c a JOIN c b ON a.v < b.v"
             })
     void refusesEachUseOfTheOrder(String sql) throws IOException {
-        writeValues("7,250~125,000");
+        writeValues("7,25~1250,5");
         assertThatThrownBy(() -> executeQuery(sql)).hasMessageContaining("Cannot order or compare column value");
     }
 
@@ -272,8 +198,8 @@ class TextOrderTest {
                 "CREATE MATERIALIZED VIEW lake.s.copy AS TABLE f.s.t"
             })
     void refusesACopyThatWouldHaveTheInferredType(String sql) throws IOException {
-        writeValues("7,250~125,000");
-        assertThat(executeChange(sql)).contains("Cannot copy column value of f.s.t", "separators", "_schema.json");
+        writeValues("7,25~1250,5");
+        assertThat(executeChange(sql)).contains("Cannot copy column value of f.s.t", "decimal commas", "_schema.json");
     }
 
     @Test
@@ -281,7 +207,7 @@ class TextOrderTest {
         writeValues("Leeds~York");
         assertThat(executeChange("CREATE MATERIALIZED VIEW lake.s.copy AS TABLE f.s.t"))
                 .isEmpty();
-        writeValues("7,250~125,000");
+        writeValues("7,25~1250,5");
         assertThat(executeChange("REFRESH MATERIALIZED VIEW lake.s.copy")).contains("Cannot copy column value");
     }
 
@@ -292,6 +218,56 @@ class TextOrderTest {
                 .isEqualTo(executeQuery("VALUES ('12 kg', 'varchar'), ('500 g', 'varchar'), ('9 kg', 'varchar')"));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "AUD-1001~AUD-17",
+                "12,345~7,10~7,1",
+                "10.100.200.150~10.100.200.151",
+                "12.03.2024~03/25/2024",
+                "2024-05-01 09:00-10:30~05/14/2024 11:00-12",
+                "9~n/a~10",
+                "2024-01-01T10:00:00Z~2024-01-01T10:00:00.5Z"
+            })
+    void readsTextExactlyAsWritten(String values) throws IOException {
+        writeValues(values);
+        assertThat(executeQuery("SELECT value FROM t"))
+                .isEqualTo(executeQuery("VALUES '%s'".formatted(values.replace("~", "', '"))));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            `` | 12/31/2024~4/19/2025 | dates
+            `` | n/a~9~10 | markers
+            NA | 9~10 | markers
+            2024-10-27 02:30:00+02 | 2024-10-27 02:10:00+01 | different offsets
+            """)
+    void readsButDoesNotOrderTheValuesAfterTheInspectedRows(String firstValue, String lateValues, String cause)
+            throws IOException {
+        writeValues((firstValue + "~").repeat(60_000) + lateValues);
+        assertThat(executeQuery("SELECT value FROM t OFFSET 60000"))
+                .isEqualTo(executeQuery("VALUES '%s'".formatted(lateValues.replace("~", "', '"))));
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t"))
+                .hasMessageContainingAll("Cannot order", cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            `` | 9~10 | 10
+            NA | EU | 'NA'
+            2024-10-27 02:30:00+08 | 2024-10-27 02:40:00+08 | '2024-10-27 02:40:00+08'
+            """)
+    void ordersTheValuesAfterTheInspectedRows(String firstValue, String lateValues, String maximum) throws IOException {
+        writeValues((firstValue + "~").repeat(60_000) + lateValues);
+        assertThat(executeQuery("SELECT max(value) FROM t")).isEqualTo(executeQuery("VALUES " + maximum));
+    }
+
+    @Test
+    void refusesTheOrderOfJsonNumbersBesideAMarker() throws IOException {
+        writeFile("a.jsonl", "{\"value\": 9}\n{\"value\": \"n/a\"}\n{\"value\": 10}\n");
+        assertThatThrownBy(() -> executeQuery("SELECT max(value) FROM t")).hasMessageContaining("markers");
+    }
+
     @Test
     void copiesLabelsThatBeginWithANumber() throws IOException {
         writeValues("6 months~36 months~60 months");
@@ -300,7 +276,7 @@ class TextOrderTest {
 
     @Test
     void copiesTextThatTheStatementAsksFor() throws IOException {
-        writeValues("7,250~125,000");
+        writeValues("7,25~1250,5");
         assertThat(executeChange("CREATE TABLE lake.s.copy AS SELECT value || '' AS value FROM t"))
                 .isEmpty();
         assertThat(executeChange("INSERT INTO lake.s.copy SELECT value FROM t")).isEmpty();
@@ -309,22 +285,22 @@ class TextOrderTest {
 
     @Test
     void testsAQuantifiedEquality() throws IOException {
-        writeValues("7,250~125,000");
+        writeValues("7,25~1250,5");
         assertThat(executeQuery("SELECT value FROM t WHERE value = ALL (SELECT value FROM t WHERE value LIKE '7%')"))
-                .isEqualTo(executeQuery("VALUES '7,250'"));
+                .isEqualTo(executeQuery("VALUES '7,25'"));
     }
 
     @Test
     void ordersAConvertedValue() throws IOException {
-        writeValues("7,250~125,000");
+        writeValues("7,25~1250,5");
         assertThat(executeQuery(
                         "SELECT max_by(value, CAST(replace(value, ',', '.') AS double)) FROM t WHERE value LIKE '1%'"))
-                .isEqualTo(executeQuery("VALUES '125,000'"));
+                .isEqualTo(executeQuery("VALUES '1250,5'"));
     }
 
     @Test
-    void refusesTheOrderOfAmbiguousDatesInJson() throws IOException {
-        writeFile("a.jsonl", "{\"day\": \"12/11/2023\"}\n{\"day\": \"4/10/2024\"}\n");
+    void refusesTheOrderOfLocalDatesInJson() throws IOException {
+        writeFile("a.jsonl", "{\"day\": \"12/31/2023\"}\n{\"day\": \"4/19/2024\"}\n");
         assertThatThrownBy(() -> executeQuery("SELECT max(day) FROM t")).hasMessageContaining("ISO format");
     }
 
