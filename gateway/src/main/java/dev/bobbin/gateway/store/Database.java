@@ -328,12 +328,13 @@ public final class Database implements AutoCloseable {
         }
     }
 
-    /** {@code pg_restore} creates the indexes last. Until then the tables are incomplete, and a missing row must decide nothing. */
+    /** {@code pg_restore} creates a table's indexes after its rows. Until then, a missing statement, cluster or move must decide nothing. */
     private static void checkNotRestoring(Connection connection) throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement("SELECT to_regclass('queued_query_outcome')");
+        try (PreparedStatement statement = connection.prepareStatement(
+                        "SELECT name FROM unnest(ARRAY['queued_query_outcome', 'cluster_definition_pkey', 'query_transfer_pkey']) AS name WHERE to_regclass(name) IS NULL");
                 ResultSet row = statement.executeQuery()) {
-            if (!row.next() || row.getString(1) == null) {
-                throw new SQLException("The index queued_query_outcome is missing, as during a pg_restore");
+            if (row.next()) {
+                throw new SQLException("The index %s is missing, as during a pg_restore".formatted(row.getString(1)));
             }
         }
     }

@@ -1,9 +1,11 @@
 package dev.bobbin.testing.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.gateway.store.Database;
+import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.testing.process.ChildProcess;
 import dev.bobbin.testing.process.PostgresServer;
 import java.nio.file.Path;
@@ -90,6 +92,21 @@ class SharedPostgresStoreIT {
             client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
 
             assertThat(client.readLastPage(held).required("data")).hasSize(100);
+        }
+    }
+
+    /** A parallel {@code pg_restore} can complete the queue before it has loaded another table. */
+    @ParameterizedTest
+    @ValueSource(strings = {"cluster_definition", "query_transfer"})
+    void theStoreIsDownUntilARestoreHasCompletedTheTable(String table, @TempDir Path directory) throws Exception {
+        try (PostgresServer postgres = new PostgresServer(directory);
+                Database database = Database.open(Configuration.of(
+                        Map.of("node.data-directory", directory.toString(), "gateway.store.url", postgres.getUrl())))) {
+            database.update("ALTER TABLE %s DROP CONSTRAINT %s_pkey".formatted(table, table));
+
+            assertThatThrownBy(() -> database.query("SELECT 1 FROM " + table, _ -> true))
+                    .isInstanceOf(StoreUnavailableException.class)
+                    .hasMessageContaining(table + "_pkey");
         }
     }
 
