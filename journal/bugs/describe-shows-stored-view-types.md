@@ -3,8 +3,10 @@
 - **Found by:** The developer of the fixes for [field names](view-lowercases-row-fields.md) and [precisions](view-stale-at-creation.md).
 - **Symptom:** A column of type `time(7)` was described as `time(6)`, and a field `userId` as `userid`.
 - **Cause:** It showed the types that the catalog stores.
-- **Fix:** `DESCRIBE` analyzes a view that has a nested or temporal column. If the user cannot run the view, it shows the stored types. Listings keep
-  them too, since they would have to open the tables of every view.
+- **Fix:** `DESCRIBE` analyzes a view that has a nested or temporal column. If the user cannot run the view, it shows the stored types. For the listings, a
+  new view keeps the precisions and field names that its Iceberg schema loses in the property `bobbin.column-types`.
+- **Still open:** A listing differs for an older view until it is replaced, and once a source has gained precision or changed a field's case. Only the
+  source shows that, so a listing would have to open the tables of every view, and wait through the outage of any catalog that one of them reads.
 - **Failed attempts:** None.
 - **Cost:** Such a `DESCRIBE` opens the view's tables, and fails during an outage of their catalog.
-- **Test:** `writes/6-stored-types.test`.
+- **Test:** `writes/6-stored-types.test`. `KnownViewIssuesTest.aListingShowsThePrecisionThatASourceHasGained` is expected to fail.

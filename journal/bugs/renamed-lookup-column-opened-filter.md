@@ -4,8 +4,11 @@
 - **Symptom:** After `user_regions.region` was renamed, the manual's example filter showed all rows. A view with that condition did the same.
 - **Cause:** The lost name resolved to the filtered table, as SQL's scoping has it.
 - **Fix:** In a rule, a sub-query that reads a table must qualify outer columns. Views correlate without qualifiers too often for that, so a view
-  of a denied table is refused in the two forms that such a rename leaves: a sub-query that selects an unqualified outer column, and a column
-  that is compared with itself.
+  of a denied table is refused in the two forms that such a rename leaves: a sub-query that selects an unqualified outer column or only a function
+  of one, and a value that is compared with itself.
 - **Failed attempts:** None.
-- **Cost:** A rule with an unqualified outer column fails until it is qualified. Other forms in views are not detected.
+- **Cost:** A rule with an unqualified outer column fails until it is qualified.
+- **Still open:** In a view, `EXISTS (SELECT 1 FROM readers WHERE name = current_user AND region = 'EU')` tests the outer `region` once `readers` has lost
+  that column. Its text and tables are then those of a valid correlated view, so only a record of each name's table at creation could tell them apart.
+  No stored view has one. `renamedColumnOfASubqueryDoesNotOpenAView` is expected to fail.
 - **Test:** `RuleMeaningTest.conditionWithADeniedRenamedOrFilteredInputIsRefused`.

@@ -64,6 +64,7 @@ public record MaterializedView(
      * @param grantor the owner of the view that names it
      * @param version a digest that any change alters, or null if changes are not tracked
      * @param identity see {@link Catalog#findIdentity}
+     * @param origin null for a view or a function, and in a refresh of release 0.4.0
      */
     public record Source(
             SourceKind kind,
@@ -72,9 +73,10 @@ public record MaterializedView(
             String name,
             @Nullable String grantor,
             @Nullable String version,
-            @Nullable String identity) {
+            @Nullable String identity,
+            @Nullable TableOrigin origin) {
         public Source withoutVersion() {
-            return new Source(kind, catalog, schema, name, grantor, null, identity);
+            return new Source(kind, catalog, schema, name, grantor, null, identity, origin);
         }
     }
 

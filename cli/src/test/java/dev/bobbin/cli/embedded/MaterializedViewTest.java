@@ -321,6 +321,29 @@ class MaterializedViewTest {
         assertThat(runQuery("owner", SUM)).isEqualTo("[[2, 11]]");
     }
 
+    /** The runner has no access rules, like another engine. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rulesOfTheOriginalNameOfASourceApply(boolean isOfEarlierRelease) {
+        executeAll(
+                "ALTER TABLE private.sales RENAME TO private.revenue",
+                "CREATE MATERIALIZED VIEW mv" + QUERY.replace("sales", "revenue"),
+                REFRESH);
+        if (isOfEarlierRelease) {
+            commitEmptyRefreshOfEarlierRelease();
+        }
+
+        assertError("intern", SUM, "PERMISSION_DENIED");
+        assertThat(runQuery("analyst", SUM)).isEqualTo(runQuery("owner", SUM));
+    }
+
+    @Test
+    void rulesOfItsOriginalNameApply() {
+        executeAll("CREATE MATERIALIZED VIEW mv" + QUERY, REFRESH, "ALTER MATERIALIZED VIEW mv RENAME TO totals");
+
+        assertError("auditor", "TABLE totals", "PERMISSION_DENIED");
+    }
+
     @Test
     void sessionWithOtherPropertiesOfASourceCatalogRunsTheQuery() {
         properties = Map.of("lake.parquet_use_column_names", "false");
@@ -484,6 +507,7 @@ class MaterializedViewTest {
                         source.name(),
                         source.grantor(),
                         source.version(),
+                        null,
                         null))
                 .toList();
         MaterializedView view = stored.view()

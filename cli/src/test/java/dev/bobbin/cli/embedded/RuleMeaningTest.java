@@ -77,6 +77,9 @@ class RuleMeaningTest {
                         "CREATE VIEW weekdays AS SELECT format_datetime(signed, 'EEE') weekday, current_date today FROM contracts",
                         "CREATE FUNCTION policy.redact(x varchar) RETURNS varchar RETURN '***'",
                         "CREATE FUNCTION hr.redact(x varchar) RETURNS varchar RETURN x",
+                        """
+                        CREATE FUNCTION hr.sum_hours(seconds double) RETURNS bigint BEGIN DECLARE n, total bigint DEFAULT 0;
+                        WHILE n < 2 DO SET n = n + 1; SET total = total + hour(from_unixtime(seconds + n)); END WHILE; RETURN total; END""",
                         "CREATE FUNCTION hr.quote(x varchar) RETURNS varchar RETURN x")
                 .forEach(sql -> runner.execute(sql, OWNER));
     }
@@ -110,6 +113,7 @@ class RuleMeaningTest {
                 "hour(signed) IN (VALUES hour(now()), 12)",
                 "any_match(ARRAY[wall], t -> t > current_timestamp)",
                 "current_timezone() = 'Europe/Berlin'",
+                "hr.sum_hours(to_unixtime(signed)) > 20",
                 "json_value(json_object('t': text), 'lax $.t' RETURNING timestamp with time zone DEFAULT signed ON ERROR) < TIMESTAMP '2020-01-01 00:00:00 UTC'"
             })
     void conditionIsEvaluatedInTheConfiguredZone(String condition) {
@@ -325,6 +329,10 @@ class RuleMeaningTest {
                 "EXISTS (TABLE members EXCEPT TABLE members)",
                 "region IN (SELECT region FROM areas)",
                 "EXISTS (SELECT 1 FROM areas WHERE region = invoices.region)",
+                "region IN (SELECT upper(region) FROM areas)",
+                "EXISTS (SELECT 1 FROM areas WHERE lower(region) = lower(invoices.region))",
+                "EXISTS (SELECT 1 FROM areas WHERE signed <= invoices.signed)",
+                "EXISTS (SELECT 1 FROM areas WHERE invoices.region LIKE region)",
                 "region NOT IN (SELECT code FROM blocked)",
                 "region NOT IN (SELECT note FROM canceled)",
                 "(region IN (SELECT code FROM blocked)) = false",
@@ -339,6 +347,30 @@ class RuleMeaningTest {
                 .isInstanceOfSatisfying(
                         BobbinException.class,
                         error -> assertThat(error.getFailure().name()).isEqualTo("PERMISSION_DENIED"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "EXISTS (SELECT 1 FROM areas WHERE area = region)",
+                "'EU' IN (SELECT region || area FROM areas)",
+                "1 < (SELECT length(region) * count(*) FROM areas)",
+                "1 < (SELECT length(region))",
+                "lower(region) <> region AND random() < random()",
+                "region BETWEEN 'EU' AND 'EU'"
+            })
+    void viewMayCorrelateWithoutAQualifier(String condition) {
+        assertThatCode(() -> planStatement(NO_RULE, createView(condition), ANN)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedFailure("renamed-lookup-column-opened-filter")
+    void renamedColumnOfASubqueryDoesNotOpenAView() {
+        runner.execute("CREATE TABLE readers (name, region) AS VALUES ('ann', 'US')", OWNER);
+        String view = createView("EXISTS (SELECT 1 FROM readers WHERE name = current_user AND region = 'EU')");
+        runner.execute("ALTER TABLE readers RENAME COLUMN region TO area", OWNER);
+
+        assertThatThrownBy(() -> planStatement(NO_RULE, view, ANN)).hasMessageContaining("Access Denied");
     }
 
     @Test

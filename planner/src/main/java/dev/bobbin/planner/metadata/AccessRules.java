@@ -107,6 +107,14 @@ public final class AccessRules {
                         && !rule.isAmbiguous(identity, catalog, null, null));
     }
 
+    /** Returns whether a rule may deny or restrict a table of {@code catalog} for the user. */
+    boolean hasLimitingRule(UserIdentity identity, String catalog) {
+        return !canChangeAllTables(identity, catalog)
+                && rules.stream()
+                        .anyMatch(rule -> (rule.restriction() != null || rule.access() == Access.NONE)
+                                && rule.mayApply(identity, catalog, null, null));
+    }
+
     RuleSession getRuleSession() {
         return ruleSession;
     }

@@ -9,6 +9,7 @@ import dev.bobbin.spi.MaterializedView;
 import dev.bobbin.spi.MaterializedView.Refresh;
 import dev.bobbin.spi.MaterializedView.Source;
 import dev.bobbin.spi.MaterializedView.SourceKind;
+import dev.bobbin.spi.TableOrigin;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,6 +28,7 @@ public record MaterializedViews(Metadata metadata) {
         metadata.checkCanRead(name);
         Optional<MaterializedView.Stored> stored = findCatalog(name)
                 .flatMap(catalog -> catalog.findMaterializedView(metadata.getSession(), name.schema(), name.table()));
+        stored.ifPresent(found -> metadata.checkOrigin(name, found.table()));
         stored.map(MaterializedView.Stored::view)
                 .ifPresent(view -> metadata.reportRestriction(
                         name,
@@ -118,7 +120,17 @@ public record MaterializedViews(Metadata metadata) {
         return inView.canRead(base.catalog(), base.schema(), base.table())
                 && inView.findRestriction(base).isEmpty()
                 && inView.findRestriction(name).isEmpty()
-                && !mayHaveOtherRules(base, source.identity());
+                && !mayHaveOtherRules(base, source.identity())
+                && !mayBypassRule(inView, source);
+    }
+
+    private static boolean mayBypassRule(Metadata inView, Source source) {
+        TableOrigin origin = source.origin();
+        return source.kind() != SourceKind.VIEW
+                && inView.mayBeLimited(source.catalog())
+                && (origin == null
+                        || inView.findBypass(RefreshSources.getName(source), origin)
+                                .isPresent());
     }
 
     /** Rules match names, so those of a source that was renamed since the refresh are unknown, even if its name is in use again. */

@@ -9,6 +9,8 @@ import dev.bobbin.planner.metadata.AccessRules.Access;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.TableDescription.OriginalName;
+import dev.bobbin.spi.TableOrigin;
 import dev.bobbin.spi.TableVersion;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.memory.MemoryTable;
@@ -376,16 +378,7 @@ public final class Metadata {
                     .flatMap(source -> version == null
                             ? source.findTable(session, schema, name)
                             : source.findTable(session, schema, name, version));
-            TableName base = getBaseName(tableName);
-            (base.equals(tableName) || canChangeEverything()
-                            ? table
-                            : table.flatMap(_ -> catalogs.getCatalog(catalog).findTable(session, schema, base.table())))
-                    .flatMap(Table::findOriginalName)
-                    .ifPresent(original ->
-                            checkOriginalName(base, new TableName(catalog, original.schema(), original.table())));
-            table.ifPresent(found -> found.listAncestors()
-                    .forEach(ancestor ->
-                            checkAncestor(tableName, new TableName(catalog, ancestor.schema(), ancestor.table()))));
+            table.ifPresent(found -> checkOrigin(tableName, found));
             return table;
         }
         if (version != null) {
@@ -407,30 +400,60 @@ public final class Metadata {
                                 .toList()));
     }
 
-    /** Another engine can rename a table without {@link #checkCanRename}. The rights of a view's owner lift a denial, but no restriction. */
-    private void checkOriginalName(TableName name, TableName originalName) {
-        if (rules.findRuleOfOriginalName(reader, originalName, name)
-                .filter(rule -> rule.restriction() != null
-                        || grantor == null
-                        || !hasAccess(grantor, Access.WRITE, name.catalog(), name.schema(), name.table()))
-                .isPresent()) {
-            throw createAccessError(
-                    "read table %s, because an access rule restricts the name under which it was created. Add the present name to that rule, or to an earlier one"
-                            .formatted(name));
+    /** Raises PERMISSION_DENIED if {@code name} escapes a rule for the original name or an ancestor of {@code table}. */
+    void checkOrigin(TableName name, Table table) {
+        if (mayBeLimited(name.catalog())) {
+            findBypass(name, getOrigin(name, table)).ifPresent(reason -> {
+                throw createAccessError("read table %s, because %s".formatted(getBaseName(name), reason));
+            });
         }
     }
 
+    /** Returns whether a rule may deny or restrict a table of {@code catalog} for the user or the grantor. */
+    boolean mayBeLimited(String catalog) {
+        return rules.hasLimitingRule(reader, catalog) || (grantor != null && rules.hasLimitingRule(grantor, catalog));
+    }
+
+    /** A metadata table has the original name of its base table. */
+    TableOrigin getOrigin(TableName name, Table table) {
+        TableName base = getBaseName(name);
+        Optional<Table> baseTable = base.equals(name)
+                ? Optional.of(table)
+                : catalogs.getCatalog(name.catalog()).findTable(session, base.schema(), base.table());
+        return new TableOrigin(baseTable.flatMap(Table::findOriginalName).orElse(null), table.listAncestors());
+    }
+
+    /** Returns why reading {@code name} would bypass a rule for one of the names in {@code origin}. */
+    Optional<String> findBypass(TableName name, TableOrigin origin) {
+        OriginalName original = origin.originalName();
+        if (original != null
+                && bypassesOriginalName(
+                        getBaseName(name), new TableName(name.catalog(), original.schema(), original.table()))) {
+            return Optional.of(
+                    "an access rule restricts the name under which it was created. Add the present name to that rule, or to an earlier one");
+        }
+        return origin.ancestors().stream()
+                        .anyMatch(ancestor -> bypassesAncestor(
+                                name, new TableName(name.catalog(), ancestor.schema(), ancestor.table())))
+                ? Optional.of("it is a partition or a child of a table that a rule limits, and no rule names it")
+                : Optional.empty();
+    }
+
+    /** Another engine can rename a table without {@link #checkCanRename}. The rights of a view's owner lift a denial, but no restriction. */
+    private boolean bypassesOriginalName(TableName name, TableName originalName) {
+        return rules.findRuleOfOriginalName(reader, originalName, name)
+                .filter(rule -> rule.restriction() != null
+                        || grantor == null
+                        || !hasAccess(grantor, Access.WRITE, name.catalog(), name.schema(), name.table()))
+                .isPresent();
+    }
+
     /** The rights of a view's owner lift the denial of {@code ancestor}, but not its restriction. */
-    private void checkAncestor(TableName name, TableName ancestor) {
-        boolean isBypass = hasAccess(reader, Access.READ, name.catalog(), name.schema(), name.table())
+    private boolean bypassesAncestor(TableName name, TableName ancestor) {
+        return hasAccess(reader, Access.READ, name.catalog(), name.schema(), name.table())
                 ? rules.bypassesAncestorRule(reader, name, ancestor)
                 : findRestriction(ancestor).isPresent()
                         || (grantor != null && rules.bypassesAncestorRule(grantor, name, ancestor));
-        if (isBypass) {
-            throw createAccessError(
-                    "read table %s, because it is a partition or a child of a table that a rule limits, and no rule names it"
-                            .formatted(name));
-        }
     }
 
     private Optional<TableDefinition> findTableDefinition(TableName name) {

@@ -59,15 +59,15 @@ public final class RefreshSources {
         }
         boolean isTracked = isCurrentVersion && table.isSnapshot();
         isRepeatable &= isTracked;
-        addSource(metadata, SourceKind.TABLE, name, isTracked ? computeVersion(table) : null);
+        addSource(metadata, SourceKind.TABLE, name, isTracked ? computeVersion(table) : null, table);
     }
 
     public void addView(Metadata metadata, TableName name, View view) {
-        addSource(metadata, SourceKind.VIEW, name, computeVersion(view));
+        addSource(metadata, SourceKind.VIEW, name, computeVersion(view), null);
     }
 
     public void addMaterializedView(Metadata metadata, TableName name, MaterializedView.Stored stored) {
-        addSource(metadata, SourceKind.MATERIALIZED_VIEW, name, computeVersion(stored));
+        addSource(metadata, SourceKind.MATERIALIZED_VIEW, name, computeVersion(stored), stored.table());
     }
 
     /**
@@ -88,7 +88,7 @@ public final class RefreshSources {
 
     /** @param overloads empty if the call has skipped {@code name}, so that a later function of that name would replace the one it found */
     public void addStoredFunction(Metadata metadata, TableName name, List<StoredFunctions.Definition> overloads) {
-        addSource(metadata, SourceKind.FUNCTION, name, computeVersion(overloads));
+        addSource(metadata, SourceKind.FUNCTION, name, computeVersion(overloads), null);
     }
 
     /** Adds a call of a stored function without a schema. */
@@ -174,12 +174,20 @@ public final class RefreshSources {
         return new TableName(source.catalog(), source.schema(), source.name());
     }
 
-    private void addSource(Metadata metadata, SourceKind kind, TableName name, @Nullable String version) {
+    private void addSource(
+            Metadata metadata, SourceKind kind, TableName name, @Nullable String version, @Nullable Table table) {
         String identity = kind == SourceKind.FUNCTION
                 ? null
                 : metadata.getMaterializedViews().findIdentity(name).orElse(null);
         sources.add(new Source(
-                kind, name.catalog(), name.schema(), name.table(), metadata.getGrantorName(), version, identity));
+                kind,
+                name.catalog(),
+                name.schema(),
+                name.table(),
+                metadata.getGrantorName(),
+                version,
+                identity,
+                table == null ? null : metadata.getOrigin(name, table)));
     }
 
     private static String computeVersion(Table table) {

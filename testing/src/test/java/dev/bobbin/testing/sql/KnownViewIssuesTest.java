@@ -1,5 +1,6 @@
 package dev.bobbin.testing.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.reflect.Reflection;
@@ -13,6 +14,7 @@ import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.registry.CatalogLoader;
 import dev.bobbin.spi.registry.Catalogs;
+import dev.bobbin.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,25 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class KnownViewIssuesTest {
+    @Test
+    @ExpectedFailure("describe-shows-stored-view-types")
+    void aListingShowsThePrecisionThatASourceHasGained(@TempDir Path directory) {
+        Catalogs catalogs = CatalogLoader.load(Configuration.of(
+                Map.of("catalog.lake.type", "iceberg", "catalog.lake.location", directory.toString())));
+        try (LocalEngine engine = new LocalEngine(catalogs, "lake", "s")) {
+            Stream.of(
+                            "CREATE SCHEMA s",
+                            "CREATE VIEW source AS SELECT TIME '01:02:03' t",
+                            "CREATE VIEW v AS TABLE source",
+                            "CREATE OR REPLACE VIEW source AS SELECT TIME '01:02:03.1234567' t")
+                    .forEach(engine::execute);
+
+            assertThat(engine.execute("SELECT data_type FROM information_schema.columns WHERE table_name = 'v'")
+                            .rows())
+                    .isEqualTo(engine.execute("SELECT typeof(t) FROM v").rows());
+        }
+    }
+
     @Test
     void aViewKeepsTheColumnsThatASystemTableHadInAnEarlierRelease(@TempDir Path directory) {
         List<Column> earlierColumns = Stream.of(

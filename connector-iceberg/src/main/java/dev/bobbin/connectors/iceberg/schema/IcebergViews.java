@@ -3,7 +3,6 @@ package dev.bobbin.connectors.iceberg.schema;
 import com.google.common.base.Strings;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
-import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.connectors.iceberg.metastore.Metastore;
 import dev.bobbin.connectors.iceberg.metastore.QualifiedName;
 import dev.bobbin.connectors.iceberg.metastore.ViewDefinition;
@@ -16,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.view.SQLViewRepresentation;
@@ -44,7 +44,7 @@ public final class IcebergViews {
                         "View %s has no SQL text in the dialect '%s'".formatted(name, ViewDefinition.DIALECT)));
         return new View(
                 sql,
-                IcebergTypes.toColumns(metadata.schema().asStruct()),
+                ViewColumnTypes.listColumns(metadata, sql),
                 version.defaultCatalog(),
                 version.defaultNamespace().isEmpty()
                         ? null
@@ -99,7 +99,10 @@ public final class IcebergViews {
 
     /** @param replaced the view's current metadata, whose properties a replacement can overwrite but not remove */
     public static ViewDefinition toDefinition(View view, @Nullable ViewMetadata replaced, String key) {
+        Schema schema = new SchemaConverter(true).toSchema(view.toDefinition().columns());
         Map<String, String> properties = new TreeMap<>(Map.of(
+                ViewColumnTypes.PROPERTY,
+                ViewColumnTypes.formatProperty(view, schema),
                 Metastore.KEY_PROPERTY,
                 key,
                 OWNER_PROPERTY,
@@ -115,7 +118,7 @@ public final class IcebergViews {
         }
         return new ViewDefinition(
                 view.sql(),
-                new SchemaConverter(true).toSchema(view.toDefinition().columns()),
+                schema,
                 view.catalog(),
                 view.schema() == null ? Namespace.empty() : Namespace.of(view.schema()),
                 properties);

@@ -31,7 +31,7 @@ class MaterializedViewPropertyTest {
                     7,
                     true,
                     List.of(new MaterializedView.Source(
-                            MaterializedView.SourceKind.TABLE, "c", "s", "t", "ann", "v", null)),
+                            MaterializedView.SourceKind.TABLE, "c", "s", "t", "ann", "v", null, null)),
                     "UTC",
                     null,
                     null,

@@ -1,9 +1,10 @@
 package dev.bobbin.planner.analyzer.relation;
 
 import dev.bobbin.core.type.SimpleType;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
-import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
@@ -78,8 +79,18 @@ final class DeviationFinder {
                 }
             }
 
-            case Operators.EQUAL, Operators.NOT_EQUAL, Operators.NOT_DISTINCT -> {
-                if (arguments.getFirst() instanceof ColumnReference column && column.equals(arguments.getLast())) {
+            case Operators.EQUAL,
+                    Operators.NOT_EQUAL,
+                    Operators.NOT_DISTINCT,
+                    Operators.LIKE,
+                    Operators.LESS_THAN,
+                    Operators.LESS_THAN_OR_EQUAL,
+                    Operators.GREATER_THAN,
+                    Operators.GREATER_THAN_OR_EQUAL -> {
+                Expression operand = arguments.getFirst();
+                if (operand.equals(arguments.get(1))
+                        && !Expressions.getReferencedColumns(operand).isEmpty()
+                        && CallProperties.isDeterministic(operand)) {
                     inputs.addDeviation(
                             "compares a column with itself, as after a column of a sub-query's table is renamed");
                 }

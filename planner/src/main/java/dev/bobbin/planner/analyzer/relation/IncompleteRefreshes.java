@@ -72,6 +72,7 @@ final class IncompleteRefreshes {
                         source.name(),
                         source.grantor(),
                         source.version(),
+                        null,
                         null))
                 .collect(Collectors.toSet());
     }

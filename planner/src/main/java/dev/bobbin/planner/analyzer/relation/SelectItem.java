@@ -9,11 +9,14 @@ import dev.bobbin.core.type.RowType;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.ColumnReference;
+import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzer.expression.ExpressionAnalyzer;
 import dev.bobbin.planner.analyzer.expression.ExpressionFactory;
 import dev.bobbin.planner.analyzer.expression.ExpressionScope;
 import dev.bobbin.planner.analyzer.expression.NameAnalyzer;
+import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
 import dev.bobbin.planner.analyzer.scope.Field;
+import dev.bobbin.planner.logical.Columns;
 import io.trino.sql.tree.AllColumns;
 import io.trino.sql.tree.Identifier;
 import io.trino.sql.tree.Node;
@@ -36,7 +39,7 @@ record SelectItem(Node node, @Nullable String name, Expression expression, Field
         List<SelectItem> items = new ArrayList<>();
         for (Node node : select.getSelectItems()) {
             if (node instanceof SingleColumn column) {
-                items.add(analyzeColumn(column, scope));
+                items.add(analyzeColumn(column, scope, select.getSelectItems().size() == 1));
             } else {
                 AllColumns all = (AllColumns) node;
                 items.addAll(applyAliases(expandAllColumns(all, inputFields, scope, rowColumns), all));
@@ -45,17 +48,17 @@ record SelectItem(Node node, @Nullable String name, Expression expression, Field
         return items;
     }
 
-    private static SelectItem analyzeColumn(SingleColumn column, ExpressionScope scope) {
+    private static SelectItem analyzeColumn(SingleColumn column, ExpressionScope scope, boolean isOnlyItem) {
         Node node = column.getExpression();
+        DefinitionInputs inputs = scope.context().getNames().inputs();
+        int outerNameCount = inputs.getOuterNameCount();
         Expression expression = ExpressionAnalyzer.analyze(node, scope);
         QualifiedName reference = NameAnalyzer.findQualifiedName(node);
         Field field = reference == null ? null : scope.names().findField(reference.getParts(), node);
-        if (field != null && node instanceof Identifier && scope.names().isOuterField(field)) {
-            scope.context()
-                    .getNames()
-                    .inputs()
-                    .addDeviation(
-                            "has a sub-query that selects an unqualified column of an enclosing query, as after a column is renamed");
+        if (inputs.getOuterNameCount() > outerNameCount
+                && (node instanceof Identifier || (isOnlyItem && readsOnlyOuterColumns(expression, scope)))) {
+            inputs.addDeviation(
+                    "has a sub-query that selects an unqualified column of an enclosing query, as after a column is renamed");
         }
         String name = column.getAlias()
                 .map(Identifier::getValue)
@@ -64,6 +67,11 @@ record SelectItem(Node node, @Nullable String name, Expression expression, Field
                                 ? null
                                 : reference.getOriginalParts().getLast().getValue());
         return new SelectItem(node, name, expression, field == null ? null : field.origin());
+    }
+
+    private static boolean readsOnlyOuterColumns(Expression expression, ExpressionScope scope) {
+        return !Subqueries.containsSubquery(expression)
+                && scope.names().getOuterSymbols().containsAll(Columns.listReferences(expression));
     }
 
     private static List<SelectItem> expandAllColumns(

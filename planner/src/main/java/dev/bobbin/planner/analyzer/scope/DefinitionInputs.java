@@ -28,6 +28,7 @@ public final class DefinitionInputs {
     private boolean readsRelation;
     private boolean readsBuiltInTable;
     private boolean readsDeniedRelation;
+    private int outerNameCount;
 
     DefinitionInputs() {
         this(false, null, new IdentityHashMap<>());
@@ -113,6 +114,15 @@ public final class DefinitionInputs {
                         && deniedColumns.contains(field.getLowerCaseName()))) {
             addDeviation("has a * that covers a denied column");
         }
+    }
+
+    /** Adds an unqualified name that the tables of a sub-query lack, and that an enclosing query has. */
+    public void addOuterName() {
+        outerNameCount++;
+    }
+
+    public int getOuterNameCount() {
+        return outerNameCount;
     }
 
     /** In a rule, a name that a lookup table has lost would otherwise resolve to the restricted table. */
