@@ -8,7 +8,8 @@
   of one, and a value that is compared with itself.
 - **Failed attempts:** None.
 - **Cost:** A rule with an unqualified outer column fails until it is qualified.
-- **Still open:** In a view, `EXISTS (SELECT 1 FROM readers WHERE name = current_user AND region = 'EU')` tests the outer `region` once `readers` has lost
-  that column. Its text and tables are then those of a valid correlated view, so only a record of each name's table at creation could tell them apart.
-  No stored view has one. `renamedColumnOfASubqueryDoesNotOpenAView` is expected to fail.
+- **Other forms in views:** `EXISTS (SELECT 1 FROM readers WHERE name = current_user AND region = 'EU')` tests the outer `region` once `readers` has lost
+  that column, and its text and tables are then those of a valid correlated view. So a new view records its unqualified outer names, and is stale if it
+  gains one (`renamedColumnOfASubqueryDoesNotOpenAView`). A view of an earlier release or another engine has no such record, and nothing can tell it from a
+  valid one. `KnownViewIssuesTest.anOlderViewIsStaleIfASubqueryLosesAColumn` is expected to fail.
 - **Test:** `RuleMeaningTest.conditionWithADeniedRenamedOrFilteredInputIsRefused`.

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param gracePeriodMillis how long after a refresh its rows are used even if they are stale; null for no limit
  * @param failsWhenStale whether a read fails, instead of running {@code sql}, if the rows are not used
  * @param refresh null unless the table has the rows of a refresh
+ * @param outerNames see {@link View}
  */
 public record MaterializedView(
         String sql,
@@ -20,7 +21,8 @@ public record MaterializedView(
         String owner,
         @Nullable Long gracePeriodMillis,
         boolean failsWhenStale,
-        @Nullable Refresh refresh) {
+        @Nullable Refresh refresh,
+        @Nullable List<String> outerNames) {
     /** One version of a materialized view, with the definition and the rows of its table. */
     public record Stored(MaterializedView view, TableDefinition definition, Table table) {
         public View toView() {
@@ -31,7 +33,8 @@ public record MaterializedView(
                     view.schema,
                     view.owner,
                     definition.comment(),
-                    Map.of());
+                    Map.of(),
+                    view.outerNames);
         }
     }
 
@@ -81,6 +84,7 @@ public record MaterializedView(
     }
 
     public MaterializedView withRefresh(@Nullable Refresh newRefresh) {
-        return new MaterializedView(sql, catalog, schema, owner, gracePeriodMillis, failsWhenStale, newRefresh);
+        return new MaterializedView(
+                sql, catalog, schema, owner, gracePeriodMillis, failsWhenStale, newRefresh, outerNames);
     }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns a catalog may store wider types, such as varchar for varchar(3); the planner casts to them
  * @param catalog the default for the names in {@code sql}, like {@code schema}
  * @param owner the user whose access rights {@code sql} runs with, or null for SECURITY INVOKER
+ * @param outerNames the unqualified names in sub-queries that meant a column of an enclosing query at the view's creation, or null if unknown
  */
 public record View(
         String sql,
@@ -20,7 +21,19 @@ public record View(
         @Nullable String schema,
         @Nullable String owner,
         @Nullable String comment,
-        Map<String, String> columnComments) {
+        Map<String, String> columnComments,
+        @Nullable List<String> outerNames) {
+    public View(
+            String sql,
+            List<Column> columns,
+            @Nullable String catalog,
+            @Nullable String schema,
+            @Nullable String owner,
+            @Nullable String comment,
+            Map<String, String> columnComments) {
+        this(sql, columns, catalog, schema, owner, comment, columnComments, null);
+    }
+
     public TableDefinition toDefinition() {
         return new TableDefinition(
                 columns.stream()

@@ -303,6 +303,20 @@ class RuleMeaningTest {
     }
 
     @Test
+    void tableThatAPatternDeniesCanBePublishedWithoutItsSuffix() {
+        runner.execute("CREATE TABLE orders__dbt_tmp AS TABLE contracts", OWNER);
+        String denial = "{\"table\": \"%s\", \"access\": \"none\"}";
+        String rename = "ALTER TABLE orders__dbt_tmp RENAME TO ";
+
+        assertThatCode(() -> planStatement(denial.formatted(".*__dbt_tmp"), rename + "orders", OWNER))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> planStatement(denial.formatted(".*__dbt_tmp"), rename + "other", OWNER))
+                .hasMessageContaining("restricts only the first name");
+        assertThatThrownBy(() -> planStatement(denial.formatted("orders__dbt_tmp"), rename + "orders", OWNER))
+                .hasMessageContaining("restricts only the first name");
+    }
+
+    @Test
     void filterOfAViewFollowsTheDefinitionsOfItsColumns() {
         String rule = "{\"table\": \"weekdays\", \"access\": \"read\", \"filter\": \"%s\"}";
         assertThat(readRows(rule.formatted("weekday <> 'Sat'"), "TABLE weekdays", FOREIGN_SESSION))
@@ -364,13 +378,19 @@ class RuleMeaningTest {
     }
 
     @Test
-    @ExpectedFailure("renamed-lookup-column-opened-filter")
     void renamedColumnOfASubqueryDoesNotOpenAView() {
         runner.execute("CREATE TABLE readers (name, region) AS VALUES ('ann', 'US')", OWNER);
-        String view = createView("EXISTS (SELECT 1 FROM readers WHERE name = current_user AND region = 'EU')");
+        String condition = "EXISTS (SELECT 1 FROM readers WHERE name = 'ann' AND region = 'EU')";
+        String view = createView(condition);
+        runner.execute(
+                "CREATE MATERIALIZED VIEW stored_regions AS SELECT region FROM contracts WHERE " + condition, OWNER);
+        runner.execute("COMMENT ON VIEW %s IS 'Regions'".formatted(view.replace("TABLE ", "")), OWNER);
+        assertThat(readRows(NO_RULE, view, ANN)).isEmpty();
         runner.execute("ALTER TABLE readers RENAME COLUMN region TO area", OWNER);
 
-        assertThatThrownBy(() -> planStatement(NO_RULE, view, ANN)).hasMessageContaining("Access Denied");
+        for (String sql : List.of(view, "TABLE stored_regions")) {
+            assertThatThrownBy(() -> planStatement(NO_RULE, sql, ANN)).hasMessageContaining("is stale");
+        }
     }
 
     @Test

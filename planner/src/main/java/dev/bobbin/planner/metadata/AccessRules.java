@@ -126,7 +126,10 @@ public final class AccessRules {
     OptionalInt findRuleEndedByRename(TableName name, TableName newName) {
         for (int index = 0; index < rules.size(); index++) {
             AccessRule rule = rules.get(index);
-            if ((rule.restriction() != null || (rule.access() == Access.NONE && rule.table() != null))
+            if ((rule.restriction() != null
+                            || (rule.access() == Access.NONE
+                                    && rule.table() != null
+                                    && !isPublication(rule, name, newName)))
                     && mayApplyToTable(rule, name)
                     && !mayApplyToTable(rule, newName)
                     && mayGrantMoreAfter(index, newName)) {
@@ -134,6 +137,13 @@ public final class AccessRules {
             }
         }
         return OptionalInt.empty();
+    }
+
+    /** Returns whether the rename removes a prefix or a suffix by which {@code denial} hides unfinished tables, such as {@code __dbt_tmp}. */
+    private static boolean isPublication(AccessRule denial, TableName name, TableName newName) {
+        return !denial.restrictsTableNamed(name.table())
+                && name.table().length() > newName.table().length()
+                && (name.table().startsWith(newName.table()) || name.table().endsWith(newName.table()));
     }
 
     /** Returns the rule that would restrict or deny a table for the user if it still had {@code originalName}, unless its present rule does the same. */

@@ -58,19 +58,22 @@ final class MaterializedViewStatements {
         targets.checkSchemaExists(target);
         Table replaced = exists ? getView(target, targets).table() : null;
         Session session = context.getSession();
+        Long gracePeriodMillis = node.getGracePeriod()
+                .map(interval -> evaluateGracePeriodMillis(interval, context))
+                .orElse(null);
+        // The collector refuses now what a refresh would refuse.
+        var _ = context.collectSources();
+        ViewAnalyzer.Definition analyzed = ViewAnalyzer.analyzeDefinition(target.name(), node.getQuery(), context);
+        Relation query = analyzed.query();
         MaterializedView view = new MaterializedView(
                 context.getSource().bodyText(),
                 session.catalog(),
                 session.schema(),
                 session.user(),
-                node.getGracePeriod()
-                        .map(interval -> evaluateGracePeriodMillis(interval, context))
-                        .orElse(null),
+                gracePeriodMillis,
                 node.getWhenStaleBehavior().equals(Optional.of(CreateMaterializedView.WhenStaleBehavior.FAIL)),
-                null);
-        // The collector refuses now what a refresh would refuse.
-        var _ = context.collectSources();
-        Relation query = ViewAnalyzer.analyzeDefinition(target.name(), node.getQuery(), context);
+                null,
+                analyzed.outerNames());
         QueryStatements.checkCopy(query.node(), context);
         TableDefinition definition = new TableDefinition(
                 TableDefinition.ofColumns(NewColumns.nameColumns(query, Optional.empty(), node))

@@ -6,7 +6,6 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.session.Session;
 import dev.bobbin.planner.analyzer.relation.ViewAnalyzer;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
-import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.metadata.RelationKind;
 import dev.bobbin.planner.statement.ChangeTargets.Target;
 import dev.bobbin.planner.syntax.SemanticErrorCode;
@@ -33,18 +32,19 @@ final class ViewStatements {
             throw targets.createAlreadyExistsError(target);
         }
         TableProperties.checkNone(node.getProperties(), SemanticErrorCode.INVALID_VIEW_PROPERTY, "View");
-        Relation query = ViewAnalyzer.analyzeDefinition(target.name(), node.getQuery(), context);
+        ViewAnalyzer.Definition definition = ViewAnalyzer.analyzeDefinition(target.name(), node.getQuery(), context);
         targets.checkSchemaExists(target);
         Session session = context.getSession();
         boolean invoker = node.getSecurity().equals(Optional.of(CreateView.Security.INVOKER));
         View view = new View(
                 context.getSource().bodyText(),
-                NewColumns.nameColumns(query, Optional.empty(), node),
+                NewColumns.nameColumns(definition.query(), Optional.empty(), node),
                 session.catalog(),
                 session.schema(),
                 invoker ? null : session.user(),
                 node.getComment().orElse(null),
-                Map.of());
+                Map.of(),
+                definition.outerNames());
         SaveMode mode = node.isReplace() ? SaveMode.REPLACE : SaveMode.FAIL;
         return targets.planDefinitionChange(
                 "CREATE VIEW",

@@ -78,7 +78,8 @@ public final class ViewChange {
                     view.schema(),
                     view.owner(),
                     change.column() == null ? change.comment() : view.comment(),
-                    columnComments);
+                    columnComments,
+                    view.outerNames());
             return CommitDecision.of(
                     new Update.PutView(name, base, IcebergViews.toDefinition(commented, base, attempt.key())));
         }

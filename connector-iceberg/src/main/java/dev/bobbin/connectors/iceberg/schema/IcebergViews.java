@@ -11,6 +11,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.spi.View;
 import dev.bobbin.spi.write.TableAlteration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import org.apache.iceberg.view.SQLViewRepresentation;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewVersion;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Converts between Bobbin's views and Iceberg's. */
 public final class IcebergViews {
@@ -51,7 +53,11 @@ public final class IcebergViews {
                         : version.defaultNamespace().toString(),
                 Strings.emptyToNull(metadata.properties().get(OWNER_PROPERTY)),
                 Strings.emptyToNull(metadata.properties().get(TableDefinitions.COMMENT_PROPERTY)),
-                getColumnComments(metadata));
+                getColumnComments(metadata),
+                ViewTextProperty.OUTER_NAMES
+                        .findContent(metadata, sql)
+                        .map(names -> List.of(JsonMapper.shared().readValue(names, String[].class)))
+                        .orElse(null));
     }
 
     private static Map<String, String> getColumnComments(ViewMetadata view) {
@@ -101,7 +107,12 @@ public final class IcebergViews {
     public static ViewDefinition toDefinition(View view, @Nullable ViewMetadata replaced, String key) {
         Schema schema = new SchemaConverter(true).toSchema(view.toDefinition().columns());
         Map<String, String> properties = new TreeMap<>(Map.of(
-                ViewColumnTypes.PROPERTY,
+                ViewTextProperty.OUTER_NAMES.name(),
+                view.outerNames() == null
+                        ? ""
+                        : ViewTextProperty.formatValue(
+                                view.sql(), JsonMapper.shared().writeValueAsString(view.outerNames())),
+                ViewTextProperty.COLUMN_TYPES.name(),
                 ViewColumnTypes.formatProperty(view, schema),
                 Metastore.KEY_PROPERTY,
                 key,

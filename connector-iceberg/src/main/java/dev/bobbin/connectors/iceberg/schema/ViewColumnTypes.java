@@ -1,10 +1,7 @@
 package dev.bobbin.connectors.iceberg.schema;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import com.google.common.hash.Hashing;
 import dev.bobbin.connectors.iceberg.IcebergTypes;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.Column;
@@ -22,11 +19,9 @@ import org.apache.iceberg.view.ViewMetadata;
 
 /**
  * The view property with the types of the view's query. A view returns their precision and the letter case of their field names, which
- * its Iceberg schema lacks. The property starts with a digest of the text, since it outlives a replacement by another engine.
+ * its Iceberg schema lacks.
  */
 final class ViewColumnTypes {
-    static final String PROPERTY = "bobbin.column-types";
-
     private ViewColumnTypes() {}
 
     /** Returns an empty value if {@code schema} has the types that {@code view} returns. */
@@ -35,27 +30,20 @@ final class ViewColumnTypes {
         List<Column> stored = IcebergTypes.toColumns(schema.asStruct());
         return restoreColumns(stored, types).equals(stored)
                 ? ""
-                : computePrefix(view.sql()) + TypeNames.getQuotedName(types);
+                : ViewTextProperty.formatValue(view.sql(), TypeNames.getQuotedName(types));
     }
 
     static List<Column> listColumns(ViewMetadata view, String sql) {
         List<Column> stored = IcebergTypes.toColumns(view.schema().asStruct());
-        String value = view.properties().getOrDefault(PROPERTY, "");
-        if (value.isEmpty() || !value.startsWith(computePrefix(sql))) {
-            return stored;
-        }
         try {
-            return restoreColumns(
-                    stored,
-                    TypeParser.parseType(value.substring(computePrefix(sql).length()), true));
+            return ViewTextProperty.COLUMN_TYPES
+                    .findContent(view, sql)
+                    .map(types -> restoreColumns(stored, TypeParser.parseType(types, true)))
+                    .orElse(stored);
         } catch (IllegalArgumentException _) {
             // The view returns the same rows without the property.
             return stored;
         }
-    }
-
-    private static String computePrefix(String sql) {
-        return Hashing.sha256().hashString(sql, UTF_8) + " ";
     }
 
     private static List<Column> restoreColumns(List<Column> stored, Type queryTypes) {

@@ -35,7 +35,8 @@ class MaterializedViewPropertyTest {
                     "UTC",
                     null,
                     null,
-                    null));
+                    null),
+            null);
 
     @Test
     void parsesTheStoredFormat() {

@@ -101,7 +101,7 @@ public final class NameAnalyzer {
 
     /** An unqualified name resolves to an enclosing query whenever the nearest one lacks it, which can make a condition always true. */
     private static void checkOuterColumn(String name, Node node, DefinitionInputs inputs) {
-        inputs.addOuterName();
+        inputs.addOuterName(name);
         if (inputs.isDeniedColumn(name)) {
             throw createError(
                     StandardErrorCode.PERMISSION_DENIED,

@@ -41,13 +41,17 @@ import java.util.stream.IntStream;
 
 /** Replaces a view by its query, which is analyzed anew against the present tables. */
 public final class ViewAnalyzer {
+    /** @param outerNames see {@link View} */
+    public record Definition(Relation query, List<String> outerNames) {}
+
     private ViewAnalyzer() {}
 
     /** Analyzes the query of CREATE VIEW as its uses will, so that it cannot refer to the view itself. */
-    public static Relation analyzeDefinition(TableName name, Query query, AnalysisContext context) {
+    public static Definition analyzeDefinition(TableName name, Query query, AnalysisContext context) {
         NameContext names = context.getNames();
-        return context.analyzeWithNames(
-                names.enterView(name, names.session(), null), () -> QueryAnalyzer.analyzeQuery(query, context));
+        NameContext inner = names.enterView(name, names.session(), null);
+        Relation relation = context.analyzeWithNames(inner, () -> QueryAnalyzer.analyzeQuery(query, context));
+        return new Definition(relation, inner.inputs().listOuterNames());
     }
 
     /** Returns the {@link #findResultType type} of each column by name, or none if they are the stored ones or the user cannot run the view. */
@@ -89,6 +93,14 @@ public final class ViewAnalyzer {
 
         if (deviation.isPresent()) {
             throw RestrictionAnalyzer.createDeviationError("The query of view " + name, deviation.get());
+        }
+        List<String> outerNames = view.outerNames();
+        if (outerNames != null && !outerNames.containsAll(inner.inputs().listOuterNames())) {
+            throw createError(
+                    VIEW_IS_STALE,
+                    node,
+                    "View '%s' is stale: a table of one of its sub-queries has lost a column, whose name would now mean a column of an enclosing query",
+                    name);
         }
         // A release can add columns to a built-in table, which a * of an earlier view does not cover.
         List<Integer> indexes = IntStream.range(0, relation.fields().size())

@@ -2,6 +2,7 @@ package dev.bobbin.planner.analyzer.scope;
 
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -24,11 +25,11 @@ public final class DefinitionInputs {
 
     private final IdentityHashMap<AnalyzedNode, Restriction> restrictedRelations;
     private final Set<String> deniedColumns = new HashSet<>();
+    private final List<String> outerNames = new ArrayList<>();
     private @Nullable String deviation;
     private boolean readsRelation;
     private boolean readsBuiltInTable;
     private boolean readsDeniedRelation;
-    private int outerNameCount;
 
     DefinitionInputs() {
         this(false, null, new IdentityHashMap<>());
@@ -117,12 +118,16 @@ public final class DefinitionInputs {
     }
 
     /** Adds an unqualified name that the tables of a sub-query lack, and that an enclosing query has. */
-    public void addOuterName() {
-        outerNameCount++;
+    public void addOuterName(String name) {
+        outerNames.add(name);
     }
 
     public int getOuterNameCount() {
-        return outerNameCount;
+        return outerNames.size();
+    }
+
+    public List<String> listOuterNames() {
+        return outerNames.stream().distinct().sorted().toList();
     }
 
     /** In a rule, a name that a lookup table has lost would otherwise resolve to the restricted table. */
