@@ -14,6 +14,9 @@
   with a listed metadata directory and without the properties gets a copy of its current version, by an ordinary swap that writes nothing to the table's
   directory. It costs one listing for each leader and, with such lists, one of the catalog. Other engines then refuse to expire those tables. The test is
   `EarlierRegistrationTest`.
+- **Regression:** An independent tester found that the copy was in no list. The drop of an unchanged registration therefore counted as an owner's, and deleted the
+  files of the source's running `INSERT`. The copy now joins the lists of its original before the swap
+  (`theDropOfAnUnchangedRegistrationKeepsTheFilesOfTheSourcesRunningWrite`).
 - **Still open:** A `DROP` by 0.3.0 before this release has run, which no code of it can prevent, and REST catalogs. There, the protocol has two ways to change
   a property. A commit makes the server write the table's current metadata file into the source's directory, where the source's orphan removal deletes it,
   and so destroys a table that nobody has changed. A new registration has no condition, and so can discard another engine's commit. Both lose data without any

@@ -10,6 +10,7 @@ import dev.bobbin.connectors.iceberg.metastore.RelationSummary;
 import dev.bobbin.core.error.BobbinException;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.apache.iceberg.TableMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,13 +73,19 @@ final class EarlierRegistrations {
                             .findTable(name)
                             .filter(table -> IcebergLocations.allowsDeletion(table)
                                     && RegisteredVersions.findListRoot(table).isEmpty())
-                            .map(table -> metastore
-                                    .get()
-                                    .markAsRegistered(name, table, new StorageFileIo(store.getStorage())))
+                            .map(table -> swapVersion(name, table))
                             .orElse(true));
         } catch (BobbinException e) {
             LOG.warn("Release 0.3.0 could delete the registered files of {}: {}", name, e.getMessage());
             return false;
         }
+    }
+
+    /** The drop of a listed version deletes no file, also none that the source has written since, so its copy is listed first. */
+    private boolean swapVersion(QualifiedName name, TableMetadata table) {
+        String root = store.getWarehouse().getRoot();
+        String copy = RegisteredVersions.writeVersion(table, root, new StorageFileIo(store.getStorage()));
+        new ProtectedFiles(store.getStorage(), root).addCopy(table.metadataFileLocation(), copy);
+        return metastore.get().markAsRegistered(name, table, copy);
     }
 }

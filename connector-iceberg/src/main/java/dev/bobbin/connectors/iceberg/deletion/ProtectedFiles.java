@@ -78,6 +78,19 @@ public record ProtectedFiles(FileStorage storage, String root) {
                 .toList();
     }
 
+    /** Adds {@code copy} to each change's lists that have {@code original}. */
+    void addCopy(String original, String copy) {
+        RealLocations realLocations = new RealLocations();
+        String name = IcebergLocations.getFileName(original);
+        Set<String> keys = new TreeSet<>();
+        forEachFile((file, directory) -> {
+            if (file.endsWith(name) && realLocations.resolveFile(file).equals(realLocations.resolveFile(original))) {
+                keys.add(IcebergLocations.getFileName(directory));
+            }
+        });
+        keys.forEach(key -> writeList(key, List.of(copy)));
+    }
+
     /** Returns the normalized directories of the metadata files that release 0.4.0 has listed. */
     Set<String> listEarlierMetadataDirectories() {
         return listFiles(_ -> {}).stream()

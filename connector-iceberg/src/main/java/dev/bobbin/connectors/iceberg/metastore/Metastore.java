@@ -106,11 +106,11 @@ public interface Metastore {
     }
 
     /**
-     * Replaces {@code base} with its {@linkplain RegisteredVersions registered version}. It needs a ledger.
+     * Replaces {@code base} with its {@linkplain RegisteredVersions registered version} at {@code location}. It needs a ledger.
      *
      * @return false if the table has changed
      */
-    default boolean markAsRegistered(QualifiedName name, TableMetadata base, FileIO newFiles) {
+    default boolean markAsRegistered(QualifiedName name, TableMetadata base, String location) {
         throw new UnsupportedOperationException("Only a server writes this catalog's metadata files");
     }
 

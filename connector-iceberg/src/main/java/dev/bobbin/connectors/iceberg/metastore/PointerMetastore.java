@@ -233,8 +233,7 @@ public final class PointerMetastore implements Metastore {
     }
 
     @Override
-    public boolean markAsRegistered(QualifiedName name, TableMetadata base, FileIO newFiles) {
-        String location = RegisteredVersions.writeVersion(base, warehouse.getRoot(), newFiles);
+    public boolean markAsRegistered(QualifiedName name, TableMetadata base, String location) {
         return store.apply(
                 UUID.randomUUID().toString().replace("-", ""),
                 ChangeOutcome.ofRows(0, null),

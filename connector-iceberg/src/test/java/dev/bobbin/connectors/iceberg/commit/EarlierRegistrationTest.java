@@ -9,6 +9,8 @@ import dev.bobbin.spi.write.SaveMode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.TableProperties;
@@ -43,6 +45,22 @@ class EarlierRegistrationTest extends CatalogFixture {
         Path directory = Path.of(IcebergLocations.normalize(getMetadata("t").location()));
         first.execute(first.prepareDrop("t"));
         assertThat(Lakehouse.listFiles(directory, "")).hasSameElementsAs(files);
+    }
+
+    @Test
+    void theDropOfAnUnchangedRegistrationKeepsTheFilesOfTheSourcesRunningWrite() throws IOException {
+        var _ = writeEarlierList(this);
+        Lakehouse.connect(properties).collectGarbage();
+        var _ = second.prepareInsert("t", createRows(4, 5));
+        List<Path> files = listTableFiles(this);
+        for (Path file : files) {
+            Files.setLastModifiedTime(file, FileTime.from(Instant.now().minusSeconds(10)));
+        }
+
+        first.execute(first.prepareDrop("t"));
+
+        assertThat(files).allMatch(Files::exists);
+        assertThat(first.listGarbage()).isEmpty();
     }
 
     @Test
