@@ -20,7 +20,7 @@ a check that stayed as it was needed only the first.
 | K108 | `RandomScenario`; `LocalRun` | Both errors now need evidence; the default `query.resume-retention` is back | As strict. No run has reached the check's kill of a leftover checkpoint |
 | K109 | Files that are never damaged | Kept. `TokenExchangeTest` now damages a token | As strict |
 | K110 | `SimulatedClient` | Every finished query's rows are checked again | As strict |
-| K111 | Cancels that reach only the store | Status 503 stays, since it is accurate. The checks of the write's effect are back; one failed, and the system was fixed | **Still weaker** in the cases that no gateway can know of, each of which now has an expected failure and a known issue |
+| K111 | Cancels that reach only the store | Status 503 stays, since it is accurate. The checks of the write's effect are back; one failed, and the system was fixed. A cancel also outlasts a restart without the store again (`StoreFailureTest`) | **Still weaker** where the cancel can reach neither the leader nor the gateway that is polled: a [detached write](bugs/detached-write-commits-after-held-cancel.md), a [kill](bugs/new-gateway-poll-overtakes-stored-cancel.md) and a [replayed URL](bugs/replayed-queue-url-starts-statement.md). Each has an expected failure and a known issue |
 | K112 | `SharedPostgresStoreIT`, `WebUiIT` | The client's outcome and the 503 are required again | As strict |
 | K113 | Tests of copies | Kept. Each kind of copy has a test that its files stay. Compared by names and shared assertions only | |
 | K114 | Tests of missing mounts | Kept. Each has a successor, and the remainder an expected failure. Compared by names only | |

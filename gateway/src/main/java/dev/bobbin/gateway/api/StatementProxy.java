@@ -13,6 +13,7 @@ import dev.bobbin.gateway.cluster.ClusterDefinition;
 import dev.bobbin.gateway.config.GatewayConfig;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.history.QueryHistory;
+import dev.bobbin.gateway.queue.IssueTime;
 import dev.bobbin.gateway.queue.QueryQueue;
 import dev.bobbin.gateway.queue.QueueOutcome;
 import dev.bobbin.gateway.queue.QueuedQuery;
@@ -451,7 +452,7 @@ public final class StatementProxy {
         return queue.poll(
                 queue.getAuthorizedQuery(call.getQueryId(), getSlug(call), principal),
                 authenticator.createReceipt(call, principal.user()),
-                call.getLongQueryParameter(QueuedQuery.ISSUE_TIME_PARAMETER, System.currentTimeMillis()),
+                IssueTime.findInUrl(call),
                 MAX_POLL_WAIT);
     }
 
@@ -581,9 +582,8 @@ public final class StatementProxy {
                 GatewayErrorCode.COMMIT_OUTCOME_UNKNOWN,
                 QueryQueue.STORE_OUTAGE_REASON,
                 getBaseUri(call)
-                        + call.findQueryParameter(QueuedQuery.ISSUE_TIME_PARAMETER)
-                                .map(Longs::tryParse)
-                                .map(millis -> call.getPath() + QueuedQuery.formatQueryString(millis))
+                        + IssueTime.findInUrl(call)
+                                .map(issueTime -> call.getPath() + issueTime.formatQueryString())
                                 .orElseGet(() -> getPathAndQuery(call)));
     }
 

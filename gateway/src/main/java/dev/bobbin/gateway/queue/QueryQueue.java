@@ -159,7 +159,7 @@ public final class QueryQueue implements AutoCloseable {
         trackQuery(query).waitReason().set(waitReason);
         dispatchTask.trigger();
         return query.createWaitResponse(waitReason)
-                .continueAt(query.getPollUri(receipt, clusters.getLatestEpochMillis()));
+                .continueAt(query.getPollUri(receipt, IssueTime.createCurrent(clusters)));
     }
 
     /**
@@ -339,13 +339,14 @@ public final class QueryQueue implements AutoCloseable {
     /**
      * Returns the response to the submitter's poll: the query's outcome as soon as it has one, or else a wait reply after {@code maxWait}.
      *
-     * @param issuedEpochMillis when the poll's URL was sent to the client. A client may have run the statement since an old one, in a cluster
+     * @param issueTime that of the poll's URL. A client may have run the statement since an old one, in a cluster
      *     that has forgotten it. An outage of the store repeats a URL for up to {@code failoverTimeout}.
      */
-    public HttpReply poll(QueuedQueryHandle query, String receipt, long issuedEpochMillis, Duration maxWait)
+    public HttpReply poll(QueuedQueryHandle query, String receipt, Optional<IssueTime> issueTime, Duration maxWait)
             throws InterruptedException {
+        Duration maxUrlAge = OwnerLookup.CLUSTER_MEMORY_DURATION.plus(failoverTimeout);
         boolean hasOldUrl =
-                clusters.hasElapsed(issuedEpochMillis, OwnerLookup.CLUSTER_MEMORY_DURATION.plus(failoverTimeout));
+                issueTime.filter(time -> time.isOlderThan(maxUrlAge, clusters)).isPresent();
         if (!hasOldUrl) {
             ownerLookup.recordPoll(query);
         }
@@ -361,7 +362,9 @@ public final class QueryQueue implements AutoCloseable {
             return createWaitResponse(query)
                     .continueAt(query.getPollUri(
                             receipt,
-                            hasOldUrl && mayBeRestored(query) ? issuedEpochMillis : clusters.getLatestEpochMillis()));
+                            hasOldUrl && mayBeRestored(query)
+                                    ? issueTime.orElseThrow()
+                                    : IssueTime.createCurrent(clusters)));
         }
         Failure failure = Failure.of(
                 GatewayErrorCode.GATEWAY_STORE_UNAVAILABLE,

@@ -25,19 +25,12 @@ import java.util.Locale;
 public record QueuedQuery(QueryId queryId, String slug, ClientStatement statement) {
     public static final String PATH = StatementResponse.STATEMENT_PATH + "/queued/{queryId}/{slug}";
 
-    /** In the URL of a poll: when a gateway sent that URL to the client. */
-    public static final String ISSUE_TIME_PARAMETER = "issuedEpochMillis";
-
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final DateTimeFormatter ID_TIME_FORMAT =
             DateTimeFormatter.ofPattern("yyyyMMdd_HHmmss", Locale.ROOT).withZone(ZoneOffset.UTC);
 
     static QueuedQuery create(ClientStatement statement) {
         return new QueuedQuery(createQueryId(statement.session().startEpochMillis()), createRandomHex(16), statement);
-    }
-
-    public static String formatQueryString(long issuedEpochMillis) {
-        return "?" + ISSUE_TIME_PARAMETER + "=" + issuedEpochMillis;
     }
 
     /** Returns an ID for a statement that no cluster has registered. */

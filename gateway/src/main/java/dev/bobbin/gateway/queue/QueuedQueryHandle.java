@@ -46,9 +46,9 @@ public record QueuedQueryHandle(
     }
 
     /** Returns the URL that the client that submitted the query polls. */
-    String getPollUri(String receipt, long issuedEpochMillis) {
+    String getPollUri(String receipt, IssueTime issueTime) {
         return baseUri + StatementResponse.STATEMENT_PATH + "/queued/" + queryId + "/" + slug + receipt
-                + QueuedQuery.formatQueryString(issuedEpochMillis);
+                + issueTime.formatQueryString();
     }
 
     StatementResponse createWaitResponse(String waitReason) {

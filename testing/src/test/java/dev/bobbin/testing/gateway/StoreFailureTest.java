@@ -8,9 +8,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.thread.Polling;
 import dev.bobbin.gateway.api.PendingCancellations;
+import dev.bobbin.gateway.queue.IssueTime;
 import dev.bobbin.gateway.store.Database;
 import dev.bobbin.gateway.store.EmbeddedStore;
 import dev.bobbin.gateway.util.Deadline;
+import dev.bobbin.gateway.util.MonotonicTimestamps;
 import dev.bobbin.http.Json;
 import dev.bobbin.testing.ExpectedFailure;
 import java.io.IOException;
@@ -272,11 +274,16 @@ class StoreFailureTest {
         assertThat(cluster.countStarted()).isZero();
     }
 
-    /** The URL's time stands for the time since the snapshot, after which the cluster has forgotten the query. */
+    /** The URL's time stands for the time since the snapshot, after which the cluster has forgotten the query, or for a step of all clocks. */
     @ParameterizedTest
-    @CsvSource({"11, true, QUERY_OUTCOME_UNKNOWN", "4, true, ''", "11, false, ''"})
-    void anOldUrlStartsNothingAfterASnapshot(int ageMinutes, boolean restores, String expectedErrorName)
-            throws IOException {
+    @CsvSource({
+        "11, true, false, QUERY_OUTCOME_UNKNOWN",
+        "4, true, false, ''",
+        "11, false, false, ''",
+        "11, true, true, ''"
+    })
+    void anOldUrlStartsNothingAfterASnapshot(
+            int ageMinutes, boolean restores, boolean clockStep, String expectedErrorName) throws IOException {
         ScriptedCluster cluster = deployment.clusters.getFirst();
         RawClient client = deployment.startReadyGateway("first");
         JsonNode queued = client.poll(enqueueDetachedQuery(client));
@@ -292,8 +299,12 @@ class StoreFailureTest {
             deployment.startReadyGateway("first");
         }
 
-        JsonNode response = client.getJson(
-                queued.required("nextUri").asString().replaceFirst("(?<=EpochMillis=)\\d+", "" + issuedEpochMillis));
+        String query = new IssueTime(
+                        issuedEpochMillis,
+                        MonotonicTimestamps.createTimestamp(Duration.ofMinutes(clockStep ? 0 : ageMinutes)))
+                .formatQueryString();
+        assertThat(queued.required("nextUri").asString()).contains("?issuedEpochMillis=", "&issuedTimestamp=");
+        JsonNode response = client.getJson(getNextPath(queued) + query);
         client.sendForJson("DELETE", "/api/v1/clusters/c1/drain", "");
         while (response.has("nextUri")) {
             response = client.getJson(response.required("nextUri").asString());
