@@ -16,3 +16,5 @@
   metadata twice more.
 - **Test:** `ForeignMetadataTest.writesATableWhoseLastCommitIsInTheFuture`; `RestKnownIssuesTest.writesATableWhoseLastCommitIsInTheFuture` is expected
   to fail.
+- **Registration:** An independent tester found that the copy which `register_table` writes failed the same check, a regression since 0.4.0. It now shifts the times
+  too (`EarlierRegistrationTest.registersAndWritesATableWhoseLastCommitIsInTheFuture`).

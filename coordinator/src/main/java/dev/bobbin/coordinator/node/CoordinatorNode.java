@@ -138,7 +138,7 @@ public final class CoordinatorNode implements AutoCloseable {
         coordinator.start(mounts.getService(), tokens.getService(), discovery.getService(), state.watermark());
         discovery.startSubscriptions();
         tokens.start();
-        GarbageCollection collection = new GarbageCollection(coordinator.getQueryService(), registry);
+        GarbageCollection collection = new GarbageCollection(coordinator.getQueryService(), registry, outOfMemory);
         resources.register(collection::close);
         catalogs.getGarbageCollectors().forEach(collection::startCollector);
 

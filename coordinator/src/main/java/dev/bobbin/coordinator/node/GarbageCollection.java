@@ -1,6 +1,7 @@
 package dev.bobbin.coordinator.node;
 
 import dev.bobbin.coordinator.api.QueryService;
+import dev.bobbin.coordinator.planning.OutOfMemoryHandler;
 import dev.bobbin.spi.write.GarbageCollector;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,8 +20,10 @@ final class GarbageCollection implements AutoCloseable {
             Thread.ofVirtual().name("garbage-collector-", 0).factory());
     private final QueryService service;
     private final MeterRegistry registry;
+    private final OutOfMemoryHandler outOfMemory;
 
-    GarbageCollection(QueryService service, MeterRegistry registry) {
+    GarbageCollection(QueryService service, MeterRegistry registry, OutOfMemoryHandler outOfMemory) {
+        this.outOfMemory = outOfMemory;
         this.service = service;
         this.registry = registry;
     }
@@ -33,7 +36,7 @@ final class GarbageCollection implements AutoCloseable {
                 while (!executor.isShutdown()) {
                     Thread.sleep(collector.getInterval());
                     try {
-                        List<GarbageCollector.PendingGarbage> garbage = collectGarbage(collector);
+                        List<GarbageCollector.PendingGarbage> garbage = collectGarbage(catalog, collector);
                         long now = System.currentTimeMillis();
                         pendingCount.set(garbage.size());
                         overdueCount.set(garbage.stream()
@@ -50,12 +53,21 @@ final class GarbageCollection implements AutoCloseable {
     }
 
     /** Returns the garbage that remains; none on a standby. */
-    private List<GarbageCollector.PendingGarbage> collectGarbage(GarbageCollector collector) {
+    private List<GarbageCollector.PendingGarbage> collectGarbage(String catalog, GarbageCollector collector) {
         if (!service.getClusterStatus().join().leader()) {
             collector.observeClock();
             return List.of();
         }
-        collector.collectGarbage();
+        try {
+            var _ = outOfMemory.runJob("garbage-" + catalog, () -> {
+                collector.collectGarbage();
+                return true;
+            });
+        } catch (OutOfMemoryHandler.JobFailedException _) {
+            LOG.warn(
+                    "This coordinator collects no garbage of catalog {}, because it ran out of heap doing so. Restart it with a larger heap",
+                    catalog);
+        }
         return collector.listGarbage();
     }
 

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 
 /**
  * Decides which job an {@link OutOfMemoryError} fails, and keeps this coordinator from running that job again, also after its restart. A job
- * is one planning step, commit or clean-up of a query. Without such an error or an exhausted heap, no job is ever failed.
+ * is one planning step, commit or clean-up of a query, or the garbage collection of a catalog. Without such an error or an exhausted heap, no job is ever failed.
  */
 public final class OutOfMemoryHandler {
     private static final int MAX_JOB_ID_COUNT = 100;
@@ -52,7 +52,7 @@ public final class OutOfMemoryHandler {
     }
 
     /** The job has exhausted the heap, now or in an earlier call. */
-    static final class JobFailedException extends RuntimeException {
+    public static final class JobFailedException extends RuntimeException {
         JobFailedException() {
             super(new BobbinException(
                     StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES,
@@ -121,7 +121,7 @@ public final class OutOfMemoryHandler {
      * @param jobId equal in every call of the same job, and without white space
      * @throws JobFailedException if the job was large and ran out of memory, in this call or an earlier one
      */
-    <T> T runJob(String jobId, Supplier<T> work) {
+    public <T> T runJob(String jobId, Supplier<T> work) {
         if (failedJobIds.contains(jobId)) {
             throw new JobFailedException();
         }

@@ -150,9 +150,16 @@ final class CatalogReferences {
     List<String> listUsedFiles(FileIO io, String metadataLocation) {
         return filesByMetadataLocation.computeIfAbsent(
                 metadataLocation,
-                _ -> TableFiles.list(MetadataFiles.readMetadata(io, metadataLocation), io, false).getLevels().stream()
+                _ -> TableFiles.list(MetadataFiles.readMetadata(io, metadataLocation), io, false, this::isCandidate)
+                        .getLevels()
+                        .stream()
                         .flatMap(Collection::stream)
-                        .filter(location -> candidates.contains(realLocations.resolveFile(location)))
+                        .filter(this::isCandidate)
                         .toList());
+    }
+
+    /** The threads that read a table's manifests call it. */
+    private synchronized boolean isCandidate(String location) {
+        return candidates.contains(realLocations.resolveFile(location));
     }
 }

@@ -80,6 +80,16 @@ record DeletionPlanner(FileStorage storage, Consumer<String> claimCheck) {
         if (!versions.stream().allMatch(IcebergLocations::allowsDeletion)) {
             return DeletionPlan.EMPTY;
         }
+        // The limit precedes the listing of the data directory, which is as large.
+        List<Set<String>> levels = new ArrayList<>();
+        boolean isComplete = true;
+        for (TableMetadata version : versions) {
+            FileListLimit limit = new FileListLimit(Runtime.getRuntime().maxMemory() / 2);
+            Optional<TableFiles> files =
+                    MetadataFiles.readIfValid(() -> TableFiles.list(version, getIo(), true, limit::addFile));
+            files.ifPresent(found -> addOwnFiles(levels, found));
+            isComplete &= files.isPresent();
+        }
         Map<String, Instant> listing = new HashMap<>(directory.files());
         if (IcebergLocations.isInside(IcebergLocations.getDataDirectory(table), table.location())) {
             listing.putAll(Listings.listIfPermitted(storage, IcebergLocations.getDataDirectory(table)));
@@ -87,13 +97,6 @@ record DeletionPlanner(FileStorage storage, Consumer<String> claimCheck) {
         Map<String, String> uuids = readUuids(directory, table);
         Set<String> otherVersions =
                 Maps.filterValues(uuids, uuid -> uuid.equals(table.uuid())).keySet();
-        List<Set<String>> levels = new ArrayList<>();
-        boolean isComplete = true;
-        for (TableMetadata version : versions) {
-            Optional<TableFiles> files = MetadataFiles.readIfValid(() -> TableFiles.list(version, getIo(), true));
-            files.ifPresent(found -> addOwnFiles(levels, found));
-            isComplete &= files.isPresent();
-        }
         levels.addFirst(selectFilesOfWrites(listing.keySet(), versions, otherVersions));
         levels.add(new HashSet<>(otherVersions));
         levels.add(UnknownVersions.selectTombstones(directory, levels.stream().flatMap(Set::stream)));

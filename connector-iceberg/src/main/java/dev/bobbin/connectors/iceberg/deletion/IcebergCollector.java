@@ -771,6 +771,9 @@ public final class IcebergCollector implements GarbageCollector {
     }
 
     private void deferDeletion(Entry entry, RuntimeException cause) {
+        if (MetadataFiles.isOutOfMemory(cause)) {
+            throw cause;
+        }
         String reason = getReason(cause);
         Duration delay = Comparators.min(store.getRetention(), MAX_RETRY_DELAY);
         Deferral previous = deferrals.put(entry.location(), new Deferral(reason, System.nanoTime() + delay.toNanos()));

@@ -1,8 +1,10 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.FileStream;
 import dev.bobbin.spi.ConnectorErrorCode;
@@ -92,7 +94,9 @@ public final class MetadataFiles {
         try {
             return Optional.of(reader.get());
         } catch (RuntimeException e) {
-            if (Failure.from(e).hasCode(ConnectorErrorCode.STORAGE_ERROR)) {
+            if (Failure.from(e).hasCode(ConnectorErrorCode.STORAGE_ERROR)
+                    || Failure.from(e).hasCode(StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES)
+                    || isOutOfMemory(e)) {
                 throw e;
             }
             return Optional.empty();
@@ -122,5 +126,10 @@ public final class MetadataFiles {
             }
         }
         return table;
+    }
+
+    /** A parallel read wraps the error. */
+    public static boolean isOutOfMemory(RuntimeException failure) {
+        return Iterables.any(Throwables.getCausalChain(failure), OutOfMemoryError.class::isInstance);
     }
 }

@@ -1,5 +1,6 @@
 package dev.bobbin.connectors.iceberg.metastore;
 
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -36,8 +37,10 @@ public final class RegisteredVersions {
                 DIRECTORY_NAME,
                 UUID.randomUUID().toString(),
                 IcebergLocations.getFileName(original.metadataFileLocation()));
-        TableMetadataParser.write(
-                TableMetadata.buildFrom(original).setProperties(properties).build(), newFiles.newOutputFile(location));
+        TableMetadata shifted = FutureTimes.shiftToPresent(original);
+        TableMetadata copy =
+                TableMetadata.buildFrom(shifted).setProperties(properties).build();
+        TableMetadataParser.write(FutureTimes.restoreTimes(copy, shifted, original), newFiles.newOutputFile(location));
         return location;
     }
 

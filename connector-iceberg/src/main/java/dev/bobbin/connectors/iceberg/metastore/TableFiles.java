@@ -29,30 +29,49 @@ public record TableFiles(
         TableMetadata table, Set<String> contentFiles, Set<String> manifests, Set<String> snapshotFiles) {
     /** @param skipsMissingFiles whether a missing manifest or manifest list is taken to be empty, as after an interrupted deletion */
     public static TableFiles list(TableMetadata table, FileIO io, boolean skipsMissingFiles) {
+        return list(table, io, skipsMissingFiles, _ -> true);
+    }
+
+    /** @param includesContentFile is called on any thread, for each occurrence of a file that the result does not have yet */
+    public static TableFiles list(
+            TableMetadata table, FileIO io, boolean skipsMissingFiles, Predicate<String> includesContentFile) {
         return list(
                 table,
                 io,
                 readIf(location ->
-                        !skipsMissingFiles || io.newInputFile(location).exists()));
+                        !skipsMissingFiles || io.newInputFile(location).exists()),
+                includesContentFile);
     }
 
     /** @param reader receives the location of each manifest list and manifest and the action that reads it, on any thread */
     public static TableFiles list(TableMetadata table, FileIO io, BiConsumer<String, Runnable> reader) {
+        return list(table, io, reader, _ -> true);
+    }
+
+    private static TableFiles list(
+            TableMetadata table,
+            FileIO io,
+            BiConsumer<String, Runnable> reader,
+            Predicate<String> includesContentFile) {
         List<ManifestFile> manifests = readManifestLists(table, io, reader);
         Set<String> snapshotFiles = table.snapshots().stream()
                 .map(Snapshot::manifestListLocation)
                 .filter(Objects::nonNull)
                 .collect(Collectors.toCollection(HashSet::new));
-        Set<String> contentFiles = ConcurrentHashMap.newKeySet();
+        Map<String, Boolean> contentFiles = new ConcurrentHashMap<>();
         var _ = ParallelLoader.loadAll(manifests, manifest -> {
-            reader.accept(manifest.path(), () -> contentFiles.addAll(readLocations(table, manifest, io)));
+            reader.accept(
+                    manifest.path(),
+                    () -> readLocations(table, manifest, io)
+                            .forEach(location -> contentFiles.computeIfAbsent(
+                                    location, _ -> includesContentFile.test(location) ? Boolean.TRUE : null)));
             return manifest;
         });
         table.statisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
         table.partitionStatisticsFiles().forEach(file -> snapshotFiles.add(file.path()));
         return new TableFiles(
                 table,
-                contentFiles,
+                contentFiles.keySet(),
                 manifests.stream().map(ManifestFile::path).collect(Collectors.toSet()),
                 snapshotFiles);
     }

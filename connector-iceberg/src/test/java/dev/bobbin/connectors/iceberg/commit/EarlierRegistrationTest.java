@@ -2,6 +2,7 @@ package dev.bobbin.connectors.iceberg.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.bobbin.connectors.iceberg.FutureTimes;
 import dev.bobbin.connectors.iceberg.Lakehouse;
 import dev.bobbin.connectors.iceberg.Lakehouse.Write;
 import dev.bobbin.connectors.iceberg.metastore.IcebergLocations;
@@ -10,9 +11,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -87,6 +91,23 @@ class EarlierRegistrationTest extends CatalogFixture {
         Lakehouse.connect(properties).collectGarbage();
 
         assertThat(allowsDeletion(this, "t")).isTrue();
+    }
+
+    @Test
+    void registersAndWritesATableWhoseLastCommitIsInTheFuture() throws IOException {
+        TableMetadata source = getMetadata("t");
+        Files.writeString(
+                Path.of(IcebergLocations.normalize(source.metadataFileLocation())),
+                TableMetadataParser.toJson(FutureTimes.shiftTimes(
+                                source, Duration.ofHours(2).toMillis()))
+                        .replace("bobbin-checksum", "unused"));
+        properties.put("iceberg.register-table-procedure.enabled", "true");
+        Lakehouse lake = Lakehouse.connect(properties);
+
+        lake.execute(lake.prepareCall("register_table", "u", Map.of("table_location", source.location())));
+        lake.execute(lake.prepareInsert("u", createRows(4, 5)));
+
+        assertRows("u", 0, 5);
     }
 
     /** Returns the listed files. */
