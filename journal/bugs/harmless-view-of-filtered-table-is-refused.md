@@ -8,7 +8,9 @@
   that can change, such as any aggregate, for one of the filtered table.
 - **Fix:** `ValueLineage` follows each symbol to its columns. A fallback may show the column of the value that it replaces, and an aggregate of an
   unrestricted column counts as a shown value. `RowUses` tells a top-N whose values decide about other rows from one whose rows are the view's.
-- **Failed attempts:** None was run. Accepting every condition among readable tables is wrong: `patients LEFT JOIN (diagnoses that are not
+- **Failed attempts:** The first version recognized a match only by a column of the filtered table. A tester of the planner hid aggregates by `count(*)`, a
+  `FILTER` and a constant flag, and tested a latest status through a join. Now only a test of unrestricted values that no outer join pads is exempt.
+  Accepting every condition among readable tables is wrong: `patients LEFT JOIN (diagnoses that are not
   sensitive)` shows a patient's diagnosis once the list of sensitive ones is filtered.
 - **Cost:** A rank among rows of the denied table is still refused, since it can select a row that the view hides from its owner. The analysis walks
   the text four more times; not timed.

@@ -4,6 +4,7 @@ import dev.bobbin.core.thread.ThreadControl;
 import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.vector.Value;
 import dev.bobbin.functions.FunctionRegistry;
+import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.functions.signature.FunctionKind;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
@@ -15,7 +16,6 @@ import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
-import dev.bobbin.planner.logical.Columns;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -156,23 +156,28 @@ final class ExclusionFinder {
                 boolean rightLacksRows = visitNode(join.right());
                 boolean lacksPairs = checkCondition(join.condition());
                 if ((join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL) && (rightLacksRows || lacksPairs)) {
-                    addEffect(join.right().outputs(), Effect.LOST);
+                    addPadding(join.right().outputs());
                 }
                 if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) && (leftLacksRows || lacksPairs)) {
-                    addEffect(join.left().outputs(), Effect.LOST);
+                    addPadding(join.left().outputs());
                 }
                 yield leftLacksRows || rightLacksRows || lacksPairs;
             }
             case AnalyzedNode.LateralJoin join -> {
                 boolean leftLacksRows = visitNode(join.left());
                 boolean rightLacksRows = visitNode(join.right());
-                addEffect(join.right().outputs(), join.outer() && rightLacksRows ? Effect.LOST : Effect.NONE);
+                if (join.outer() && rightLacksRows) {
+                    addPadding(join.right().outputs());
+                }
                 yield leftLacksRows || rightLacksRows;
             }
             case AnalyzedNode.Aggregate aggregate -> {
                 boolean lacksRows = visitNode(aggregate.input());
                 for (AnalyzedNode.AggregateCall call : aggregate.calls()) {
                     boolean isFiltered = call.filter() != null && checkCondition(call.filter());
+                    if (isFiltered) {
+                        lineage.addMatchIndicators(List.of(call.output()));
+                    }
                     effects.put(
                             call.output().index(),
                             findAggregateEffect(call.name(), call.arguments(), lacksRows || isFiltered));
@@ -211,6 +216,9 @@ final class ExclusionFinder {
                                     && combineEffects(input.outputs()) != Effect.NONE);
                     hasExclusion |= differs && index > 0 && operation.operator() == SetOperator.EXCEPT;
                     lacksRows |= differs;
+                    if (differs) {
+                        lineage.addMatchIndicators(operation.outputs());
+                    }
                 }
                 yield lacksRows;
             }
@@ -237,7 +245,7 @@ final class ExclusionFinder {
                                 && (rowUses.isJoined(sort) || !lineage.readsUnrestrictedColumn(sort.outputs()))));
     }
 
-    /** A condition on a rank among the rows of filtered tables is a top-N of each partition, so it makes their values chosen ones. */
+    /** A condition on a rank among the rows of filtered tables is a top-N of each partition. Other conditions may then read only the partition keys. */
     private void acceptRankConditions(AnalyzedNode.Window window) {
         List<ColumnReference> testedRanks = window.calls().stream()
                 .filter(call -> RANKING_FUNCTIONS.contains(call.name()) && lineage.isReadByCondition(call.output()))
@@ -249,7 +257,7 @@ final class ExclusionFinder {
                     window.outputs().stream()
                             .filter(column -> !window.partitionKeys().contains(column))
                             .toList(),
-                    Effect.CHOSEN);
+                    Effect.UNKNOWN);
             testedRanks.forEach(rank -> effects.put(rank.index(), Effect.LOST));
         }
     }
@@ -261,6 +269,11 @@ final class ExclusionFinder {
             addEffect(List.of(symbols.get(index)), findEffect(values.get(index)));
         }
         return lacksRows;
+    }
+
+    private void addPadding(List<ColumnReference> symbols) {
+        addEffect(symbols, Effect.LOST);
+        lineage.addMatchIndicators(symbols);
     }
 
     private void addEffect(List<ColumnReference> symbols, Effect effect) {
@@ -486,17 +499,27 @@ final class ExclusionFinder {
 
     /**
      * Returns whether {@code result} shows a value that {@code test} may be meant to hide. That includes an aggregate of an unrestricted
-     * column if {@code test} reads a restricted table, unless it only guards an operand of {@code result}, such as a divisor.
+     * column if {@code test} may look for a match in a restricted table, unless it only guards a divisor.
      */
     private boolean showsValue(Expression result, Expression test) {
         if (showsUnchangedValue(result)) {
             return true;
         }
-        boolean guardsOperand = !Subqueries.containsSubquery(test)
-                && Columns.containsAll(subqueries.getReferencedSymbols(result), subqueries.getReferencedSymbols(test));
-        return !guardsOperand
-                && lineage.readsUnrestrictedColumn(List.of(result))
-                && lineage.mayReadRestrictedColumn(test);
+        return lineage.readsUnrestrictedColumn(List.of(result))
+                && lineage.mayTestForMatch(test)
+                && !guardsDivisor(test, result);
+    }
+
+    private static boolean guardsDivisor(Expression test, Expression result) {
+        return test instanceof Call comparison
+                && comparison.arguments().size() == 2
+                && isZero(comparison.arguments().getLast())
+                && CallProperties.containsCall(
+                        result,
+                        call -> call.name().equals(Operators.DIVIDE)
+                                && removeCasts(call.arguments().getLast())
+                                        .equals(removeCasts(
+                                                comparison.arguments().getFirst())));
     }
 
     private boolean showsUnchangedValue(Expression result) {

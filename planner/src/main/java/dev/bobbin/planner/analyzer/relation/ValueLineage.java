@@ -46,6 +46,7 @@ final class ValueLineage {
 
     private final BitSet restrictedColumns = new BitSet();
     private final BitSet scannedColumns = new BitSet();
+    private final BitSet matchIndicators = new BitSet();
     private final List<Expression> conditions = new ArrayList<>();
 
     ValueLineage(Consumer<ExpressionWalker> traversal, DefinitionInputs inputs, Subqueries subqueries) {
@@ -54,10 +55,17 @@ final class ValueLineage {
         traversal.accept(new ExpressionWalker(subqueries, _ -> {}, this::addDefinitions, _ -> {}));
     }
 
-    /** Returns whether {@code value} is computed from a column of a filtered table, a masked column or a sub-query. */
-    boolean mayReadRestrictedColumn(Expression value) {
+    /** Adds symbols whose values show whether a filtered table has a row, although they may read none of its columns. */
+    void addMatchIndicators(List<ColumnReference> symbols) {
+        symbols.forEach(symbol -> matchIndicators.set(symbol.index()));
+    }
+
+    /** Returns false if {@code value} is computed only from the values of unrestricted columns, in the rows that the user gets. */
+    boolean mayTestForMatch(Expression value) {
         BitSet symbols = findDependencies(List.of(value));
         return symbols.intersects(restrictedColumns)
+                || symbols.intersects(matchIndicators)
+                || !symbols.intersects(scannedColumns)
                 || Subqueries.containsSubquery(value)
                 || symbols.stream()
                         .mapToObj(this::listOperands)
@@ -149,6 +157,9 @@ final class ValueLineage {
 
     private void defineResult(ColumnReference symbol, String functionName, List<ColumnReference> arguments) {
         defineSymbol(symbol, arguments, SELECTING_FUNCTIONS.contains(functionName));
+        if (arguments.isEmpty()) {
+            matchIndicators.set(symbol.index());
+        }
     }
 
     private void defineSymbol(ColumnReference symbol, List<? extends Expression> operands, boolean copiesFirst) {
