@@ -9,5 +9,6 @@
 - **Failed attempts:** Returning each failing row once, with undefined values for the other input, raised the error in 2.1 to 2.8 s. But the
   keys of later joins were then undefined too, and a star join without invalid rows took 221 ms, against 108 ms in 0.3.0.
 - **Why it stays:** A failing row counts as a match of every row, so the query must fail exactly if one of those pairs passes the later conditions.
-  For arbitrary conditions on both inputs, and no passing pair, that takes a test of each pair. Only a weaker promise makes it linear.
+  For arbitrary conditions on both inputs, and no passing pair, that takes a test of each pair: with `bitwise_and(a.x, b.y) = 0`, the outcome
+  decides the orthogonal vectors problem, for which no algorithm much faster than quadratic is known. An `OR` of keys has the same pairs. Only a weaker promise makes it linear.
 - **Test:** `GuardedExpressionTest.rowWhoseKeyFailsIsNotPairedWithEveryRow`. `failingRowsAreNotPairedIfALaterConditionReadsBothInputs` is an expected failure.

@@ -5,7 +5,7 @@
   the retry of a buffer. Such an attempt also kept its CPU permit without a cancel, so that a few of them blocked all short queries of a worker.
 - **Cause:** JTS has no hook for a cancel, and an attempt changed its permit only at a yield point.
 - **Fix:** An attempt that reaches no yield point between two heartbeats loses its permit. `JtsInstrumentation` adds a yield point to the steps of
-  those loops, with the JDK's class-file API, before their five classes are loaded. A sweep of 216 calls, of 19 functions on 8 shapes of 20,000 to 100,000
+  those loops, with the JDK's class-file API, before their five classes are loaded. A sweep of 208 calls, of 19 functions on 8 shapes of 20,000 to 100,000
   vertices, found two more such phases, in `simplify_geometry` and `ST_Polygonize`. The longest CPU time between two yields is now 0.5 s.
 - **Failed attempts:** Subclasses of coordinates, sequences and precision models yield in most phases. The loops of `MCIndexNoder` call none of their
   methods, and `IsSimpleOp`, `IsValidOp` and the retry of a buffer create their noders themselves.

@@ -5,7 +5,9 @@
 - **Cause:** Rules match names.
 - **Fix:** None is possible from the rules and the catalogs. The file is the same as a correct one that denies a table which will be created later,
   and under which `invoices` must stay readable.
-- **Failed attempts:** None was run. Requiring that each named table exists would deny a whole schema whenever a restricted table is dropped or
-  replaced.
+- **Failed attempts:** A read was denied while an earlier restricting rule of its user listed a table that the catalog lacks. That passed this test, and would
+  also notice a rename by another engine. But it failed 156 of the other 294 tests of rules and materialized views, nearly all because one rule names a table that
+  does not exist, as the manual allows. Dropping or replacing one restricted table would deny every other. A misspelled user or group has no list to
+  be checked against.
 - **Cost:** None.
 - **Test:** `RuleMeaningTest.misspelledDenialDoesNotOpenItsTable` is expected to fail.

@@ -557,6 +557,18 @@ class RuleMeaningTest {
     }
 
     @Test
+    @ExpectedFailure("foreign-rename-ends-rule")
+    void ruleOfAnIntermediateNameFollowsARenamedTable() {
+        runner.execute("CREATE TABLE upload AS TABLE contracts", OWNER);
+        runner.execute("ALTER TABLE upload RENAME TO reviews", OWNER);
+        runner.execute("ALTER TABLE reviews RENAME TO appraisals", OWNER);
+
+        assertThatThrownBy(
+                        () -> planStatement("{\"table\": \"reviews\", \"access\": \"none\"}", "TABLE appraisals", ANN))
+                .hasMessageContaining("Access Denied");
+    }
+
+    @Test
     @ExpectedFailure("misspelled-rule-restricts-nothing")
     void misspelledDenialDoesNotOpenItsTable() {
         assertThatThrownBy(
