@@ -8,6 +8,7 @@ import dev.bobbin.coordinator.TestSupport;
 import dev.bobbin.coordinator.scheduler.Connectivity;
 import dev.bobbin.coordinator.state.ClusterState;
 import dev.bobbin.coordinator.state.LogEntry;
+import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.coordinator.state.LogRecord.WorkerJoined;
 import dev.bobbin.core.config.Configuration;
 import dev.bobbin.core.error.Failure;
@@ -36,6 +37,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -284,16 +287,33 @@ final class LogCluster implements AutoCloseable {
 
     /** Commits the name, proposing it again to each new leader, and returns the leader that committed it. */
     Member commitName(String name) {
+        return commitEntry(name, leader -> leader.proposeName(name), leader -> leader.hasName(name));
+    }
+
+    /** Like {@link #commitName}, for {@code records} that may be applied twice. */
+    Member commitRecords(String description, List<LogRecord> records, Predicate<ClusterState.Snapshot> isApplied) {
+        return commitEntry(
+                description,
+                leader -> {
+                    long term = leader.leadingTerm;
+                    leader.log.append(new LogEntry(term, epochMillis, records));
+                    return term;
+                },
+                leader -> isApplied.test(leader.createSnapshot().join()));
+    }
+
+    /** The log may drop an entry whose term ends, as a loaded machine causes within the election timeout of these members. */
+    private Member commitEntry(String description, ToLongFunction<Member> proposer, Predicate<Member> isApplied) {
         while (true) {
             List<Member> leaders = new ArrayList<>();
             TestSupport.waitUntil(
                     "a member leads", () -> findLeader().map(leaders::add).isPresent());
             Member leader = leaders.getFirst();
-            long term = leader.proposeName(name);
+            long term = proposer.applyAsLong(leader);
             TestSupport.waitUntil(
-                    name + " is committed or the term ends",
-                    () -> leader.hasName(name) || leader.leadingTerm != term || term < 0);
-            if (leader.hasName(name)) {
+                    description + " is committed or the term ends",
+                    () -> isApplied.test(leader) || leader.leadingTerm != term || term < 0);
+            if (isApplied.test(leader)) {
                 return leader;
             }
         }

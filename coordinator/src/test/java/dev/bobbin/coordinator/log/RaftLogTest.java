@@ -8,7 +8,6 @@ import com.google.common.collect.Streams;
 import dev.bobbin.coordinator.api.NodeState;
 import dev.bobbin.coordinator.api.NodeStatus;
 import dev.bobbin.coordinator.log.LogCluster.Member;
-import dev.bobbin.coordinator.state.LogEntry;
 import dev.bobbin.coordinator.state.LogRecord;
 import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.error.Failure;
@@ -166,23 +165,23 @@ class RaftLogTest {
     @Test
     void largeSnapshotIsReplacedWhenItsQueriesHaveExpired() throws IOException {
         QueryId queryId = new QueryId("q_c1");
-        Member leader = cluster.commitName("before");
+        cluster.commitName("before");
         LogRecord registered = new LogRecord.QueryRegistered(
                 queryId, new byte[3 << 20], "sql", Session.of("user", null, null, 0), "default", null, List.of());
-        leader.log.append(new LogEntry(leader.leadingTerm, 1, List.of(registered)));
-        waitUntil(
-                "the query is registered",
-                () -> !leader.createSnapshot().join().queries().isEmpty());
+        Member leader = cluster.commitRecords(
+                "the registration",
+                List.of(registered),
+                state -> !state.queries().isEmpty());
         commitManyNames();
         assertThat(measureLatestSnapshotBytes(leader.index)).isGreaterThan(3 << 20);
 
-        Member lastLeader = cluster.commitName("after");
-        lastLeader.log.append(new LogEntry(
-                lastLeader.leadingTerm,
-                1,
+        cluster.commitName("after");
+        cluster.commitRecords(
+                "the expiry",
                 List.of(
                         new LogRecord.QueryFailed(queryId, Failure.of(StandardErrorCode.USER_CANCELED, "Canceled")),
-                        new LogRecord.QueryExpired(queryId))));
+                        new LogRecord.QueryExpired(queryId)),
+                state -> state.queries().isEmpty());
 
         for (int index : List.of(0, 1, 2)) {
             waitUntil("the snapshot is small", () -> measureLatestSnapshotBytes(index) < 1 << 20);
