@@ -142,6 +142,8 @@ public final class StorageFileIo implements FileIO {
                 }
                 if (checksum.isEmpty() && isManifestList) {
                     checkBlocksComplete(bytes);
+                } else if (checksum.isEmpty()) {
+                    AvroBlocks.checkFraming(bytes);
                 }
                 return new InMemoryInputFile(location, bytes).newStream();
             } catch (IOException | AvroRuntimeException e) {
