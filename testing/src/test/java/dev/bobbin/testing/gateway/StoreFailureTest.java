@@ -32,6 +32,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -726,28 +728,34 @@ class StoreFailureTest {
             other.finish(other.post("pages 1"));
         }
         cluster.failsListings = true;
-        AtomicInteger roundCount = new AtomicInteger();
+        CountDownLatch registrations = new CountDownLatch(concurrent ? 2 : 1);
+        cluster.registrationListener = () -> {
+            registrations.countDown();
+            Uninterruptibles.awaitUninterruptibly(registrations, Duration.ofSeconds(30));
+        };
+        Executor executor = concurrent ? Thread::startVirtualThread : Runnable::run;
+        Deadline storeDeadline = Deadline.after(Duration.ofSeconds(3));
 
-        // A store that takes over 3 s lets a statement pass, which an overloaded machine causes only at times.
-        Await.until(() -> {
-            String user = "burst" + roundCount.incrementAndGet();
-            CountDownLatch registrations = new CountDownLatch(concurrent ? 2 : 1);
-            cluster.registrationListener = () -> {
-                registrations.countDown();
-                Uninterruptibles.awaitUninterruptibly(registrations, Duration.ofSeconds(5));
-            };
-            Executor executor = concurrent ? Thread::startVirtualThread : Runnable::run;
-            Stream.of(first.withUser(user), second.withUser(user))
-                    .map(gateway -> CompletableFuture.runAsync(
-                            () -> gateway.poll(gateway.poll(gateway.poll(gateway.post("wait")))), executor))
-                    .toList()
-                    .forEach(CompletableFuture::join);
+        List<JsonNode> responses = Stream.of(first, second)
+                .map(gateway -> CompletableFuture.supplyAsync(() -> gateway.post("wait"), executor))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .collect(Collectors.toCollection(ArrayList::new));
+
+        // The limit is promised only while the store answers within 3 s.
+        long maxStartedCount = storeDeadline.hasPassed() ? 2 : 1;
+        LongSupplier pollAndCount = () -> {
+            responses.replaceAll(first::poll);
             return cluster.queries.values().stream()
-                            .filter(query ->
-                                    query.started && query.session.user().equals(user))
-                            .count()
-                    == 1;
-        });
+                    .filter(query -> query.started && query.sql.equals("wait"))
+                    .count();
+        };
+        assertThat(pollAndCount.getAsLong()).isLessThanOrEqualTo(maxStartedCount);
+        // If both gateways have withdrawn their registrations, only a listing shows that.
+        cluster.failsListings = false;
+        Await.until(() -> pollAndCount.getAsLong() > 0);
+        assertThat(pollAndCount.getAsLong()).isLessThanOrEqualTo(maxStartedCount);
     }
 
     @Test
