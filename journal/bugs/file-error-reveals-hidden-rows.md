@@ -13,7 +13,7 @@
   unreadable ones at any depth. The first fix remains for a column that the rule itself reads, and now also keeps the conditions from pruning Delta
   files and Iceberg manifests.
 - **Same mistake:** A Parquet dictionary with a legacy timestamp, and an ORC batch with one timestamp with nanoseconds, failed for rows that the
-  scan's own filter had dropped. Both now convert only the selected values.
+  scan's own filter had dropped. So did an invalid value in a Hive JSON table. All now fail only for the selected values.
 - **What no fix can remove:** A value that the rule reads decides whether its row is hidden, so it must fail the query. Whether a damaged page is
   read depends on every kind of pruning.
 - **Failed attempts:** None was run. Treating all columns of Iceberg and Delta tables as refusable was rejected, since no condition would prune below a

@@ -226,6 +226,40 @@ class DeltaCatalogTest {
         }
     }
 
+    /** The vector has the positions 3, 4, 7, 11, 18 and 29. */
+    @Test
+    void appliesAnInlineDeletionVector() throws IOException {
+        DuckDb.writeParquet(table.resolveFile("a.parquet"), "SELECT i AS value FROM range(30) t(i)", "");
+        table.setSchema("long", "deletionVectors")
+                .addAction(
+                        "add",
+                        Map.of(
+                                "path",
+                                "a.parquet",
+                                "size",
+                                Files.size(table.resolveFile("a.parquet")),
+                                "partitionValues",
+                                Map.of("day", "1"),
+                                "modificationTime",
+                                0,
+                                "dataChange",
+                                true,
+                                "deletionVector",
+                                Map.of(
+                                        "storageType",
+                                        "i",
+                                        "pathOrInlineDv",
+                                        "^Bg9^0rr910000000000iXQKl0rr91000f55c8Xg0@@D72lkbi5=-{L",
+                                        "sizeInBytes",
+                                        44,
+                                        "cardinality",
+                                        6)))
+                .commitVersion(0);
+        assertThat(readRows())
+                .hasSize(24)
+                .doesNotContain(List.of(Value.of(3), Value.of(1)), List.of(Value.of(29), Value.of(1)));
+    }
+
     @Test
     void aFileThatWasOverwrittenAfterPlanningReadItsFooterIsAnError() throws IOException {
         table.setSchema("long").addFile("a.parquet", "1", "SELECT 1 AS value").commitVersion(0);

@@ -20,6 +20,7 @@ import dev.bobbin.core.vector.Value;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStorage;
 import dev.bobbin.filesystem.LocalStorage;
+import dev.bobbin.formats.text.NestedValueCounter;
 import dev.bobbin.formats.text.RowRange;
 import dev.bobbin.formats.text.TextFile;
 import dev.bobbin.formats.text.TextLines;
@@ -29,6 +30,7 @@ import dev.bobbin.plan.node.Pushdown;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.DirectoryCatalog;
 import dev.bobbin.spi.HiddenColumns;
+import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.View;
 import dev.bobbin.testkit.DuckDb;
@@ -44,6 +46,8 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -326,6 +330,36 @@ class HiveCatalogTest {
         assertThatThrownBy(this::readRows).hasMessageContaining("line 2: the value of price is not a decimal(18,2)");
         metastore.parameters.put("skip.footer.line.count", "1");
         assertThat(readRows("price")).isEqualTo("[[123456789012345679]]");
+    }
+
+    @Test
+    void anInvalidJsonValueFailsOnlyItsOwnRow() throws IOException {
+        Files.writeString(createTable(JSON, "id int; days array<struct<day:date>>"), """
+                {"days": [{"day": "pending"}, {"day": "1970-01-02"}], "id": 1}
+                {"days": [], "id": 2}
+                """);
+        Catalog catalog = metastore.createCatalog();
+        Table table = Scans.getTable(catalog, "s", "t");
+        assertThat(Scans.readSelectedRows(catalog, table, row -> row == 1)).hasSize(1);
+        List<Column> columns = Scans.getColumns(table, "id", "days", "days");
+        assertThat(Scans.readRows(
+                        catalog,
+                        table,
+                        new ScanRequest(columns, List.of(0, 2), List.of(), Expression.TRUE, _ -> {}, Map.of(2, 1))))
+                .containsExactly(List.of(Value.of(1), Value.of(true)), List.of(Value.of(2), Value.of(false)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesARowWithMoreNestedValuesThanTheHeapAllows(boolean isJson) throws IOException {
+        String type = IntStream.range(0, 1000)
+                .mapToObj(index -> "f" + index + ":int")
+                .collect(Collectors.joining(",", "items array<struct<", ">>"));
+        int elementCount = Math.toIntExact(NestedValueCounter.MAX_COUNT / 1000 + 1);
+        Files.writeString(
+                createTable(isJson ? JSON : TEXT, type),
+                isJson ? "{\"items\": [" + "{},".repeat(elementCount) + "{}]}" : "\2".repeat(elementCount));
+        assertThatThrownBy(this::readRows).hasMessageContaining("nested values");
     }
 
     @Test

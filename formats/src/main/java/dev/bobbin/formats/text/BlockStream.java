@@ -1,5 +1,6 @@
 package dev.bobbin.formats.text;
 
+import com.google.common.hash.Hashing;
 import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.lzo.LzoDecompressor;
 import io.airlift.compress.v3.lzo.LzopHadoopStreams;
@@ -106,10 +107,10 @@ abstract class BlockStream extends InputStream {
     /** One member of an lzop file: a header, then chunks, each after both of its lengths and its checksums, then a length of 0. */
     static final class Lzop extends BlockStream {
         private static final int FLAGS_OFFSET = 17;
-        /** The flags of an Adler-32 and a CRC-32 of each decompressed chunk. */
-        private static final int CONTENT_CHECKSUM_FLAGS = 0x101;
-        /** Likewise of each compressed chunk. */
-        private static final int STORED_CHECKSUM_FLAGS = 0x202;
+        /** The flags of the checksums of each decompressed chunk. The next higher bits are those of each compressed one. */
+        private static final int ADLER_FLAG = 0x1;
+
+        private static final int CRC_FLAG = 0x100;
 
         private final int flags;
 
@@ -130,16 +131,30 @@ abstract class BlockStream extends InputStream {
                 return false;
             }
             int storedLength = readLength(2 * MAX_CHUNK_BYTES);
-            input.skipNBytes((long) Integer.BYTES
-                    * Integer.bitCount(
-                            flags & (CONTENT_CHECKSUM_FLAGS | (storedLength < length ? STORED_CHECKSUM_FLAGS : 0))));
+            int contentAdler = (flags & ADLER_FLAG) == 0 ? 0 : input.readInt();
+            int contentCrc = (flags & CRC_FLAG) == 0 ? 0 : input.readInt();
+            boolean isCompressed = storedLength < length;
+            int storedFlags = isCompressed ? flags >> 1 : 0;
+            int storedAdler = (storedFlags & ADLER_FLAG) == 0 ? 0 : input.readInt();
+            int storedCrc = (storedFlags & CRC_FLAG) == 0 ? 0 : input.readInt();
             byte[] stored = readStoredBytes(storedLength);
+            verifyChecksums(ByteBuffer.wrap(stored), storedFlags, storedAdler, storedCrc);
             if (storedLength == length) {
                 setChunk(stored);
             } else if (decompressChunk(stored, length) != length) {
                 throw new IOException("a block has fewer than its %d bytes".formatted(length));
             }
+            verifyChecksums(super.chunk, flags, contentAdler, contentCrc);
             return true;
+        }
+
+        private static void verifyChecksums(ByteBuffer bytes, int flags, int adler, int crc) throws IOException {
+            if (((flags & ADLER_FLAG) != 0
+                            && Hashing.adler32().hashBytes(bytes.duplicate()).asInt() != adler)
+                    || ((flags & CRC_FLAG) != 0
+                            && Hashing.crc32().hashBytes(bytes.duplicate()).asInt() != crc)) {
+                throw new IOException("a block does not match its checksum");
+            }
         }
     }
 }

@@ -43,6 +43,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
 
     private final TextFile file;
     private final long endOffset;
+    private final NestedValueCounter counter = new NestedValueCounter();
 
     /** One parser reads consecutive lines of {@link #parsedBuffer}, from the index {@link #parserStart} on. */
     private @Nullable JsonParser parser;
@@ -275,6 +276,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
 
         @Override
         public Optional<Value> findValue(TextColumn column) {
+            counter.resetCount();
             return Optional.ofNullable(indexes.get(column.name()))
                     .map(index -> readField(index, value -> toValue(column, column.type(), value)));
         }
@@ -310,6 +312,7 @@ public final class JsonRecords extends AbstractIterator<TextRecord> implements T
         }
 
         private Value toValue(TextColumn column, Type type, JsonValue value) {
+            counter.addValues(type instanceof RowType row ? 1 + row.fields().size() : 1);
             if (value instanceof JsonValue.Scalar scalar && scalar.token() == JsonToken.VALUE_NULL) {
                 return Value.NULL;
             }

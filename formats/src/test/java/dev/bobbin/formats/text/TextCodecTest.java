@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.sun.management.ThreadMXBean;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileStorage;
@@ -18,9 +20,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -30,6 +34,7 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextCodecTest {
     private static final String SHORT_TEXT = "first,line\n".repeat(9);
@@ -80,6 +85,33 @@ class TextCodecTest {
                     .as("index %d", index)
                     .isLessThan(64 << 20);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0x1, 0x100})
+    void verifiesTheChecksumOfAnLzopBlock(int flags) throws IOException {
+        byte[] content = SHORT_TEXT.getBytes(UTF_8);
+        byte[] header = ByteBuffer.allocate(25)
+                .putShort((short) 0x1030)
+                .putShort((short) 0x2080)
+                .putShort((short) 0x940)
+                .putShort((short) 0x105)
+                .putInt(flags)
+                .array();
+        byte[] file = Bytes.concat(
+                HexFormat.of().parseHex("894c5a4f000d0a1a0a"),
+                header,
+                Ints.toByteArray(Hashing.adler32().hashBytes(header).asInt()),
+                Ints.toByteArray(content.length),
+                Ints.toByteArray(content.length),
+                Ints.toByteArray((flags == 1 ? Hashing.adler32() : Hashing.crc32())
+                        .hashBytes(content)
+                        .asInt()),
+                content,
+                new byte[Integer.BYTES]);
+        assertThat(readText(TextCodec.LZO, file)).isEqualTo(SHORT_TEXT);
+        file[file.length - 10] ^= 1;
+        assertThatThrownBy(() -> readText(TextCodec.LZO, file)).hasMessageContaining("checksum");
     }
 
     private String readText(TextCodec codec, byte[] content) throws IOException {

@@ -3,9 +3,9 @@ package dev.bobbin.connectors.delta.kernel;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterators;
 import dev.bobbin.core.vector.Batch;
 import dev.bobbin.filesystem.FileStream;
+import dev.bobbin.spi.scan.ColumnSource;
 import io.delta.kernel.data.ColumnVector;
 import io.delta.kernel.data.ColumnarBatch;
 import io.delta.kernel.data.Row;
@@ -17,16 +17,15 @@ import io.delta.kernel.utils.CloseableIterator;
 import io.delta.kernel.utils.FileStatus;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.JsonParser;
 
 /** Reads the JSON files of a log. */
 record CommitReader(KernelFileSystem fileSystem) implements JsonHandler {
-    private static final JsonMapper MAPPER = new JsonMapper();
 
     @Override
     public CloseableIterator<ColumnarBatch> readJsonFiles(
@@ -42,9 +41,22 @@ record CommitReader(KernelFileSystem fileSystem) implements JsonHandler {
     private CloseableIterator<ColumnarBatch> readFile(FileStatus file, StructType schema) {
         checkArgument(file.getSize() > 0, "The log file %s is empty", file.getPath());
         FileStream input = new FileStream(fileSystem.storage().openFile(fileSystem.getEntry(file)));
-        Supplier<Iterator<List<Object>>> batches = Suppliers.memoize(
-                () -> Iterators.partition(MAPPER.readerFor(Map.class).readValues(input), Batch.TARGET_ROW_COUNT));
-        return new ActionBatchIterator(schema, () -> Iterators.getNext(batches.get(), List.of()), input::close);
+        Supplier<JsonParser> parser = Suppliers.memoize(() -> LogJson.createParser(input));
+        return new ActionBatchIterator(schema, () -> readActions(parser.get(), schema), input::close);
+    }
+
+    private static List<Object> readActions(JsonParser parser, StructType schema) {
+        List<Object> actions = new ArrayList<>();
+        long endOffset = parser.currentLocation().getByteOffset() + ColumnSource.TARGET_COLUMN_BYTES;
+        while (actions.size() < Batch.TARGET_ROW_COUNT
+                && parser.currentLocation().getByteOffset() < endOffset) {
+            Map<String, Object> action = LogJson.readNextObject(parser, name -> schema.indexOf(name) >= 0);
+            if (action == null) {
+                break;
+            }
+            actions.add(action);
+        }
+        return actions;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.bobbin.connectors.delta.planning;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.bobbin.connectors.delta.kernel.LogJson;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.filesystem.FileEntry;
 import dev.bobbin.filesystem.FileStream;
@@ -11,13 +12,16 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Compares a replayed log with what its optional files record. Writers may leave those incomplete, which shows nothing. */
 record LogVerifier(DeltaLog log) {
     static final String LAST_CHECKPOINT_NAME = "_last_checkpoint";
+    private static final Set<String> READ_FIELDS = Set.of("version", "numFiles", "tableSizeBytes");
 
     /** Fails if the last checkpoint is after {@code latestVersion}, the last one of the listing. */
     void checkLatestVersion(long latestVersion) {
@@ -80,8 +84,9 @@ record LogVerifier(DeltaLog log) {
         if (file == null) {
             return JsonMapper.shared().missingNode();
         }
-        try (InputStream input = new FileStream(log.storage().openFile(file))) {
-            return JsonMapper.shared().readTree(input);
+        try (InputStream input = new FileStream(log.storage().openFile(file));
+                JsonParser parser = LogJson.createParser(input)) {
+            return JsonMapper.shared().valueToTree(LogJson.readNextObject(parser, READ_FIELDS::contains));
         } catch (JacksonException _) {
             return JsonMapper.shared().missingNode();
         } catch (BobbinException e) {

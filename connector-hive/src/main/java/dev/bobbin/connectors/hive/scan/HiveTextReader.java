@@ -39,7 +39,7 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
     /** The first rows of a file, and the row count of the whole file that their size implies. Large rows are not sampled. */
     public record Head(TableSampler.Part rows, long estimatedRowCount) {}
 
-    private record DecodedLine(IntFunction<Value> values, int sizeBytes) {}
+    private record DecodedLine(IntFunction<Value> values, TextLines.Line source) {}
 
     public Head inspectHead() {
         try (LargeRowPermit permit = new LargeRowPermit();
@@ -62,6 +62,9 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
 
     BatchSource openScan(RowRange range, ScanRequest request) {
         TextFile text = new TextFile(storage, file.entry());
+        if (!request.valueColumnsByFlag().isEmpty()) {
+            text.omitLineNumbers();
+        }
         return new FilteringScan(
                 openRows(text, range, request.columns()),
                 request.withProgressListener(new TextScanProgress(text, range, request.progressListener())));
@@ -80,15 +83,15 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
                         int length = line.end() - line.start();
                         try {
                             return new DecodedLine(
-                                    decoder.decodeLine(new String(line.data(), line.start(), length, UTF_8)), length);
+                                    decoder.decodeLine(new String(line.data(), line.start(), length, UTF_8)), line);
                         } catch (IllegalArgumentException e) {
                             throw lines.createError(line, String.valueOf(e.getMessage()));
                         }
                     }),
                     columns,
-                    this::createAppender,
+                    column -> createAppender(lines, column),
                     text::close,
-                    DecodedLine::sizeBytes);
+                    line -> line.source().end() - line.source().start());
         } catch (RuntimeException e) {
             text.close();
             throw e;
@@ -111,11 +114,16 @@ public record HiveTextReader(FileStorage storage, HiveFile file) {
         }
     }
 
-    private BiConsumer<DecodedLine, VectorBuilder> createAppender(Column column) {
+    private BiConsumer<DecodedLine, VectorBuilder> createAppender(TextLines lines, Column column) {
         Value constant = file.findConstant(column).orElse(null);
         int index = file.dataColumns().indexOf(column);
-        return (line, builder) ->
+        return (line, builder) -> {
+            try {
                 builder.appendValue(constant != null ? constant : line.values().apply(index));
+            } catch (IllegalArgumentException e) {
+                throw lines.createError(line.source(), String.valueOf(e.getMessage()));
+            }
+        };
     }
 
     private Iterator<TextLines.Line> selectDataLines(TextLines lines, RowRange range) {

@@ -16,8 +16,10 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.formats.text.NestedValueCounter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -44,6 +47,7 @@ final class JsonLineDecoder implements LineDecoder {
 
     private static final Pattern INTERNAL_NAME = Pattern.compile("_col(\\d{1,9})");
 
+    private final NestedValueCounter counter = new NestedValueCounter();
     private final List<RowType.Field> columnFields;
     private final Set<String> scannedNames;
     private final PartitionFormat format;
@@ -60,17 +64,33 @@ final class JsonLineDecoder implements LineDecoder {
     public IntFunction<Value> decodeLine(String line) {
         try (JsonParser parser = MAPPER.createParser(line)) {
             checkArgument(parser.nextToken() == JsonToken.START_OBJECT, "the line is not a JSON object");
-            List<Value> values = readFields(parser, columnFields, format.storedNames(), scannedNames::contains);
+            counter.resetCount();
+            Map<Integer, IllegalArgumentException> errors = new HashMap<>();
+            List<Value> values = readFields(parser, columnFields, format.storedNames(), scannedNames::contains, errors);
             checkArgument(parser.nextToken() == null, "the line has text after its JSON object");
-            return values::get;
+            return index -> {
+                if (errors.containsKey(index)) {
+                    throw errors.get(index);
+                }
+                return values.get(index);
+            };
         } catch (JacksonException e) {
             throw new IllegalArgumentException("the line is not valid JSON", e);
         }
     }
 
-    /** @param positionalNames the names for which the keys {@code _col0}, {@code _col1} and so on stand in Hive's SerDe */
+    /**
+     * @param positionalNames the names for which the keys {@code _col0}, {@code _col1} and so on stand in Hive's SerDe
+     * @param errors receives the error of each field with an invalid value; null to throw it
+     */
     private List<Value> readFields(
-            JsonParser parser, List<RowType.Field> fields, List<String> positionalNames, Predicate<String> isScanned) {
+            JsonParser parser,
+            List<RowType.Field> fields,
+            List<String> positionalNames,
+            Predicate<String> isScanned,
+            @Nullable Map<Integer, IllegalArgumentException> errors) {
+        counter.addValues(fields.size());
+        int depth = parser.streamReadContext().getNestingDepth();
         List<Value> values = new ArrayList<>(Collections.nCopies(fields.size(), Value.NULL));
         while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
             String key = parser.currentName();
@@ -83,8 +103,18 @@ final class JsonLineDecoder implements LineDecoder {
             parser.nextToken();
             if (index < 0 || !isScanned.test(getName(fields.get(index)))) {
                 parser.skipChildren();
-            } else {
+                continue;
+            }
+            try {
                 values.set(index, readValue(parser, fields.get(index).type(), key));
+            } catch (IllegalArgumentException e) {
+                if (errors == null) {
+                    throw e;
+                }
+                errors.put(index, e);
+                while (parser.streamReadContext().getNestingDepth() > depth) {
+                    parser.nextToken();
+                }
             }
         }
         return values;
@@ -107,11 +137,16 @@ final class JsonLineDecoder implements LineDecoder {
             case RowType row
             when token == JsonToken.START_OBJECT ->
                 new Value.RowValue(readFields(
-                        parser, row.fields(), Lists.transform(row.fields(), JsonLineDecoder::getName), _ -> true));
+                        parser,
+                        row.fields(),
+                        Lists.transform(row.fields(), JsonLineDecoder::getName),
+                        _ -> true,
+                        null));
             case ArrayType(Type elementType)
             when token == JsonToken.START_ARRAY -> {
                 List<Value> elements = new ArrayList<>();
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    counter.addValues(1);
                     elements.add(readValue(parser, elementType, key));
                 }
                 yield new Value.ArrayValue(elements);
@@ -120,6 +155,7 @@ final class JsonLineDecoder implements LineDecoder {
             when token == JsonToken.START_OBJECT -> {
                 Map<Value, Value> entries = new LinkedHashMap<>();
                 while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
+                    counter.addValues(2);
                     Value entryKey = parseScalar(map.keyType(), parser.currentName(), key);
                     parser.nextToken();
                     entries.put(entryKey, readValue(parser, map.valueType(), key));

@@ -11,6 +11,7 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.VarcharType;
 import dev.bobbin.core.vector.Value;
+import dev.bobbin.formats.text.NestedValueCounter;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ final class LazySimpleDecoder implements LineDecoder {
     private static final String DEEPER_SEPARATORS = "\4\5\6\7\10\13\16\17\20\21\22\23\24\25\26\27\30\31\32\34\35\36\37";
     private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/_\\s-]*+=*");
 
+    private final NestedValueCounter counter = new NestedValueCounter();
     private final List<Type> types;
     private final String separators;
     private final String nullText;
@@ -67,7 +69,11 @@ final class LazySimpleDecoder implements LineDecoder {
 
     @Override
     public IntFunction<Value> decodeLine(String line) {
-        return decodeFields(types, line, 0);
+        IntFunction<Value> fields = decodeFields(types, line, 0);
+        return index -> {
+            counter.resetCount();
+            return fields.apply(index);
+        };
     }
 
     private IntFunction<Value> decodeFields(List<Type> fieldTypes, String text, int level) {
@@ -86,10 +92,12 @@ final class LazySimpleDecoder implements LineDecoder {
                         .map(element -> decodeValue(elementType, element, level + 1))
                         .toList());
             case MapType map -> decodeMap(map, text, level);
-            case RowType row ->
-                new Value.RowValue(IntStream.range(0, row.fields().size())
+            case RowType row -> {
+                counter.addValues(row.fields().size());
+                yield new Value.RowValue(IntStream.range(0, row.fields().size())
                         .mapToObj(decodeFields(row.getFieldTypes(), text, level))
                         .toList());
+            }
             case SimpleType.VARBINARY -> decodeBinary(text);
             case VarcharType _, CharType _ ->
                 HiveValues.parseValue(type, unescapeText(text)).orElseThrow();
@@ -121,7 +129,11 @@ final class LazySimpleDecoder implements LineDecoder {
     }
 
     private List<String> splitElements(String text, int level) {
-        return text.isEmpty() ? List.of() : splitText(text, level, Integer.MAX_VALUE);
+        List<String> elements = text.isEmpty()
+                ? List.of()
+                : splitText(text, level, Ints.saturatedCast(NestedValueCounter.MAX_COUNT + 1));
+        counter.addValues(elements.size());
+        return elements;
     }
 
     /** The last of {@code maxCount} parts has the rest of {@code text}. */

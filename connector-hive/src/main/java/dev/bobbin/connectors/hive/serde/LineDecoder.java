@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 /** The SerDe of a text format. */
 public interface LineDecoder {
     /**
-     * Returns the values of a line by the index of their column. They may be parsed on demand, which never fails.
+     * Returns the values of a line by the index of their column. The access to an invalid one throws {@link IllegalArgumentException}, or gives NULL.
      *
      * @throws IllegalArgumentException if the line is malformed
      */

@@ -1,0 +1,9 @@
+# A large array in a text row stopped a worker
+
+- **Found by:** An independent tester of heap exhaustion.
+- **Symptom:** Two queries on Hive text or JSON rows of 30 MB, each one array of empty structs, made a worker of 1 GB exit.
+- **Cause:** A row's bytes were bounded, but one byte can stand for a whole struct.
+- **Fix:** `NestedValueCounter` fails the query above one nested value for each 512 bytes of the heap, in both SerDes and in JSON Lines files.
+- **Failed attempts:** None.
+- **Cost:** An array of several million elements needs a worker of several GB.
+- **Test:** `HiveCatalogTest.refusesARowWithMoreNestedValuesThanTheHeapAllows`.
