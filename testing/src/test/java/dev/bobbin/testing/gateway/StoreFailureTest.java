@@ -731,7 +731,7 @@ class StoreFailureTest {
         CountDownLatch registrations = new CountDownLatch(concurrent ? 2 : 1);
         cluster.registrationListener = () -> {
             registrations.countDown();
-            Uninterruptibles.awaitUninterruptibly(registrations, Duration.ofSeconds(30));
+            var _ = Uninterruptibles.awaitUninterruptibly(registrations, Duration.ofSeconds(30));
         };
         Executor executor = concurrent ? Thread::startVirtualThread : Runnable::run;
         Deadline storeDeadline = Deadline.after(Duration.ofSeconds(3));
