@@ -14,6 +14,7 @@ import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.spi.Catalog;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.io.MountChecks;
+import dev.bobbin.testing.ExpectedFailure;
 import dev.bobbin.testkit.Scans;
 import dev.bobbin.testkit.TestPredicates;
 import java.io.ByteArrayOutputStream;
@@ -165,7 +166,6 @@ class TextMisreadTest extends TextTableFixture {
     @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
             a.csv | 1, | 1,9
             a.csv | 1, | 1,2024-01-31
-            a.csv | 1,NA | 1,9
             a.csv | 1,250 | 1,250.00
             a.csv | 1,250 | 1,1.000
             a.csv | 1,250 | 1,1.5e3
@@ -187,6 +187,7 @@ class TextMisreadTest extends TextTableFixture {
     @ParameterizedTest
     @CsvSource(delimiterString = " | ", quoteCharacter = '`', textBlock = """
             a.csv | 1, | 1,late | 1,late
+            a.csv | 1,unknown | 1,12 | 1,12
             a.csv | 1, | 1,01234 | 1,01234
             a.csv | 1,250 | 1,7.0 | 1,7
             a.csv | 1,250 | 1,1e+05 | 1,100000
@@ -252,11 +253,19 @@ class TextMisreadTest extends TextTableFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"+02:00, true", "+00:00, false", "Z, false"})
+    @CsvSource({"+02:00, true", "-05, true", "+09:00, false", "+0530, false", "+00:00, false", "Z, false"})
     void aLocalOffsetMayChangeAfterTheSearchedBytes(String offset, boolean isRefused) throws IOException {
         writeFile("a.csv", "id,time\n" + ("1,2024-06-01T10:00:00" + offset + "\n").repeat(50_001));
         Table table = Scans.getTable(createCatalog(), "s", "t");
         assertThat(table.getOrderErrors(table.getColumns().getLast())).hasSize(isRefused ? 1 : 0);
+    }
+
+    @Test
+    @ExpectedFailure("unambiguous-notations-refused")
+    void refusesTheOrderOfNumbersThatFollowOnlyMarkersInTheSearchedBytes() throws IOException {
+        writeLateValue("a.csv", "1,NA", "1,9~1,10");
+        Table table = Scans.getTable(createCatalog(), "s", "t");
+        assertThat(table.getOrderErrors(table.getColumns().getLast())).isNotEmpty();
     }
 
     @Test

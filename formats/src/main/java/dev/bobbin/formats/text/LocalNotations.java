@@ -1,8 +1,14 @@
 package dev.bobbin.formats.text;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import java.time.ZoneId;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -68,6 +74,15 @@ final class LocalNotations {
 
     private static final Pattern UTC_SUFFIX = Pattern.compile("(?:Z|UTC|\\+00(?::?00)?)$");
 
+    private static final Pattern OFFSET_SUFFIX = Pattern.compile("([+-]\\d\\d)(?::?(\\d\\d))?$");
+
+    /** The offsets between which some zone now changes each year. */
+    private static final Supplier<Set<String>> SEASONAL_OFFSETS =
+            Suppliers.memoize(() -> ZoneId.getAvailableZoneIds().stream()
+                    .flatMap(id -> ZoneId.of(id).getRules().getTransitionRules().stream())
+                    .map(rule -> rule.getOffsetAfter().getId())
+                    .collect(Collectors.toSet()));
+
     private enum Cause {
         OFFSET("timestamps with different offsets, zones or fractional digits"),
         LATE_OFFSET("timestamps whose offset from UTC may change after the inspected rows"),
@@ -86,6 +101,10 @@ final class LocalNotations {
     private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
     private @Nullable String timestampFormat;
     private long valueCount;
+
+    /** The values that match {@link #CODE}, which are amounts only beside other numbers. */
+    private long codeCount;
+
     private boolean hasOrdinaryText;
 
     static boolean isMarker(String text) {
@@ -98,7 +117,7 @@ final class LocalNotations {
     static boolean isOrdinaryText(String text) {
         LocalNotations notations = new LocalNotations();
         notations.addValue(text, false);
-        return notations.hasOrdinaryText;
+        return notations.hasOrdinaryText || notations.codeCount > 0;
     }
 
     void addValue(String text, boolean isInFirstRow) {
@@ -124,7 +143,7 @@ final class LocalNotations {
             valueCount++;
         } else if (NUMBER.matcher(text).matches()) {
             valueCount++;
-            hasOrdinaryText = CODE.matcher(text).matches();
+            codeCount += CODE.matcher(text).matches() ? 1 : 0;
             causes.add(Cause.LOCAL_NUMBER);
         } else if (DATE.matcher(text).matches()) {
             valueCount++;
@@ -163,6 +182,14 @@ final class LocalNotations {
                 && !UTC_SUFFIX.matcher(timestampFormat).find();
     }
 
+    private static boolean mayHaveDaylightSavingTime(String format) {
+        Matcher offset = OFFSET_SUFFIX.matcher(format);
+        return !offset.find()
+                || SEASONAL_OFFSETS
+                        .get()
+                        .contains(offset.group(1) + ":" + Objects.requireNonNullElse(offset.group(2), "00"));
+    }
+
     void addOrdinaryText() {
         hasOrdinaryText = true;
     }
@@ -170,16 +197,17 @@ final class LocalNotations {
     void addAll(LocalNotations other) {
         causes.addAll(other.causes);
         valueCount += other.valueCount;
+        codeCount += other.codeCount;
         hasOrdinaryText |= other.hasOrdinaryText;
         addTimestampFormat(other.timestampFormat);
     }
 
     /** Returns what keeps the column's numbers or dates from being read as such. It names no value, which the user may not be allowed to see. */
     Optional<String> describeCauses(boolean complete) {
-        if (!complete && mayChangeOffset()) {
+        if (!complete && mayChangeOffset() && mayHaveDaylightSavingTime(requireNonNull(timestampFormat))) {
             return Optional.of(Cause.LATE_OFFSET.description);
         }
-        return hasOrdinaryText || valueCount < 2 || causes.isEmpty()
+        return hasOrdinaryText || valueCount < 2 || valueCount == codeCount || causes.isEmpty()
                 ? Optional.empty()
                 : Optional.of(causes.stream().map(cause -> cause.description).collect(Collectors.joining(", and ")));
     }

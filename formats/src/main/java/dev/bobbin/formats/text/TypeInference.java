@@ -80,17 +80,14 @@ public final class TypeInference {
 
     /** Returns whether the values so far leave the type open, or whether their order as text is right. */
     public boolean needsLaterValues() {
-        return !hasValues() || mayChangeOffset();
+        return kinds.isEmpty() || mayLoseOrder();
     }
 
-    private boolean hasValues() {
-        return !kinds.isEmpty() && !(kinds.equals(EnumSet.of(Kind.TEXT)) && notations.hasOnlyMarkers());
-    }
-
-    private boolean mayChangeOffset() {
-        return notations.mayChangeOffset()
-                || (elements != null && elements.mayChangeOffset())
-                || fields.values().stream().anyMatch(TypeInference::mayChangeOffset);
+    private boolean mayLoseOrder() {
+        return notations.hasOnlyMarkers()
+                || notations.mayChangeOffset()
+                || (elements != null && elements.mayLoseOrder())
+                || fields.values().stream().anyMatch(TypeInference::mayLoseOrder);
     }
 
     /** Adds a cell of a CSV file. */
@@ -227,7 +224,7 @@ public final class TypeInference {
                     ? numbers.getTypeBesideNonFinite(complete)
                     : VarcharType.VARCHAR;
         }
-        if (!hasValues()) {
+        if (kinds.isEmpty()) {
             return emptyType;
         }
         return switch (kinds.size() == 1 ? Iterables.getOnlyElement(kinds) : Kind.TEXT) {

@@ -85,6 +85,8 @@ class TextOrderTest {
             kg/m3~9~20 | first row
             EUR~7.25~19.99 | first row
             7.25~−3 | separators
+            950.000~3.150.250.100 | separators
+            USD5~USD12.50 | units
             31.12.23~19.04.24 | dates
             12/31/2024~12/31/9999~1/1/1753 | dates
             Tuesday, December 31, 2024~1st February 2025~01FEB2024~31. 12. 2024 | dates
@@ -260,6 +262,18 @@ class TextOrderTest {
     void ordersTheValuesAfterTheInspectedRows(String firstValue, String lateValues, String maximum) throws IOException {
         writeValues((firstValue + "~").repeat(60_000) + lateValues);
         assertThat(executeQuery("SELECT max(value) FROM t")).isEqualTo(executeQuery("VALUES " + maximum));
+    }
+
+    @Test
+    void readsButDoesNotOrderALateDateOfANestedField() throws IOException {
+        String row = "{\"ticket\": {\"due\": \"%s\"}}\n";
+        writeFile(
+                "a.jsonl",
+                row.formatted("unknown").repeat(60_000)
+                        + row.formatted("2024-01-01").repeat(2));
+        assertThat(executeQuery("SELECT count(*) FROM t WHERE ticket.due = '2024-01-01'"))
+                .isEqualTo(executeQuery("VALUES 2"));
+        assertThatThrownBy(() -> executeQuery("SELECT max(ticket.due) FROM t")).hasMessageContaining("markers");
     }
 
     @Test
