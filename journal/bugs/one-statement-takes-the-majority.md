@@ -24,6 +24,12 @@
   another query that spans the allocation can fail: if it gets the error too, or if no job gets it and the job is still unfinished when that coordinator leads again. Each job reads the
   JVM's allocation counter once, which was not timed. A coordinator keeps 1/512 of its heap, at least 2 MB, for the restart. A restart does not change the process ID, so
   fault tests must look for it in the log, as `ProcessCluster.countHeapRestarts` does.
+- **A second restart:** An independent tester once saw one query restart a coordinator twice. That run was not repeated. Two causes were found in the code and removed: an earlier failure without
+  an exhausted heap kept the running jobs out of the state, and the state's first creation linked lambdas in a full heap.
+- **Open:**
+  - An unrelated job that spans the allocation and gets the error fails. The JVM does not tell which thread holds the memory, and repeating every such job would exhaust the next leader.
+    `OutOfMemoryHandlerTest.unrelatedJobThatSpansAnExhaustionIsLeftToTheNextLeader` is an expected failure.
+  - The JVM drops a SIGTERM that arrives in a full heap, and the node then restarts. No fix was tried; one needs a native signal handler. `ProcessRestartTest.sigtermStopsAProcessWhoseHeapIsFull` is an expected failure.
 - **Test:** `CoordinatorHeapIT` runs unpaced allocations against real coordinators of 1 GB: in planning, on another thread, into a static list, and in a permitted commit. Without
   the fix, the commit stopped two coordinators. It also kills a leader whose valid planning holds four fifths of the heap. `OutOfMemoryHandlerTest` has the rules, and
   `RaftLogTest.memberThatRestartsItsJvmNeedsOnlyAMajorityUnlessItsDiskIsOld` the watermark.

@@ -166,8 +166,12 @@ public final class ProcessCluster implements AutoCloseable {
 
     /** Returns how often a node has restarted itself for lack of heap, which its process ID does not show. */
     public long countHeapRestarts() {
-        return getNodes().stream()
-                .flatMap(node -> readLog(node).lines())
+        return getNodes().stream().mapToLong(ProcessCluster::countHeapRestarts).sum();
+    }
+
+    public static long countHeapRestarts(LocalNode node) {
+        return readLog(node)
+                .lines()
                 .filter(line -> line.contains("Restarting due to java.lang.OutOfMemoryError"))
                 .count();
     }

@@ -63,8 +63,9 @@ final class HeapExhaustionMonitor implements OutOfMemoryHandler.Heap {
                 previousHandler.uncaughtException(thread, e);
             }
         });
-        // The first call links its native methods, which needs heap.
+        // The first calls link native methods and lambdas, which needs heap.
         var _ = isExhausted();
+        var _ = state.get();
         Thread.ofPlatform().name("heap-monitor").daemon().start(() -> {
             try {
                 awaitExhaustion();

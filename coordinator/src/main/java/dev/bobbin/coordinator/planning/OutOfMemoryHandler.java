@@ -151,7 +151,10 @@ public final class OutOfMemoryHandler {
         boolean outOfMemory = isOutOfMemory(thrown);
         if (outOfMemory && isLarge(job)) {
             failedJobIds.add(job.id());
-            hasFailedJob = true;
+            // An oversized allocation does not explain a later exhaustion.
+            if (heap.isExhausted()) {
+                hasFailedJob = true;
+            }
             return true;
         }
         if (outOfMemory ? heap.isExhausted() : heap.isRestartPending()) {

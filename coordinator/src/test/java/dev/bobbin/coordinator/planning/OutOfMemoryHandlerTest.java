@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.bobbin.core.error.Failure;
+import dev.bobbin.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
@@ -121,6 +122,24 @@ class OutOfMemoryHandlerTest {
 
         assertThat(handler.runJob("running", handler::listSuspectJobIds)).containsExactly("canceled", "running");
         assertThat(handler.runJob("canceled", () -> 1)).isOne();
+    }
+
+    @Test
+    void earlierFailureWithoutAnExhaustedHeapHidesNoSuspect() {
+        assertThatThrownBy(() -> runFailingJob("earlier", HEAP_BYTES, new CompletionException(new OutOfMemoryError())))
+                .isInstanceOf(OutOfMemoryHandler.JobFailedException.class);
+
+        assertThat(handler.runJob("running", handler::listSuspectJobIds)).containsExactly("earlier", "running");
+    }
+
+    @Test
+    @ExpectedFailure("one-statement-takes-the-majority")
+    void unrelatedJobThatSpansAnExhaustionIsLeftToTheNextLeader() {
+        heap.exhausted = true;
+
+        // Another job has allocated the bytes.
+        assertThatThrownBy(() -> runFailingJob("slow", HEAP_BYTES, new CompletionException(new OutOfMemoryError())))
+                .isInstanceOf(RestartException.class);
     }
 
     private void runFailingJob(String jobId, long allocatedBytes, RuntimeException error) {

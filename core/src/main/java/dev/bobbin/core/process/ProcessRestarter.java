@@ -70,7 +70,7 @@ public final class ProcessRestarter {
     public ProcessRestarter(int reserveBytes) {
         reserve = new byte[reserveBytes];
         try {
-            stateVariable.setString(0, STATE_PREFIX + getInheritedState());
+            writeState(ProcessRestarter::getInheritedState);
             arguments = createPointerArray(readStrings("cmdline"));
             List<MemorySegment> variables = readStrings("environ");
             variables.removeIf(variable -> variable.getString(0).startsWith(STATE_PREFIX));

@@ -3,17 +3,21 @@ package dev.bobbin.testing.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import dev.bobbin.cli.local.LocalNode;
 import dev.bobbin.cli.node.Role;
 import dev.bobbin.coordinator.CoordinatorErrorCode;
 import dev.bobbin.core.error.ErrorCode;
 import dev.bobbin.core.error.StandardErrorCode;
+import dev.bobbin.testing.ClusterObserver;
+import dev.bobbin.testing.HeldQuery;
 import dev.bobbin.testing.ProcessCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,7 +33,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CoordinatorHeapIT {
+    private static final String RUNNING_QUERY =
+            "SELECT sum(n) FROM (SELECT o_custkey, count(*) AS n FROM tpch.sf1.orders GROUP BY 1)";
+
     private ProcessCluster cluster;
+    private ClusterObserver observer;
     private Path markerFile;
 
     @BeforeAll
@@ -41,11 +49,14 @@ class CoordinatorHeapIT {
                 "--worker-memory=512MB",
                 "--set=jvm.options.coordinator=-Xmx1g -D%s=%s"
                         .formatted(AllocatingConnector.MARKER_FILE_PROPERTY, markerFile),
-                "--set=catalog.defect.type=" + AllocatingConnector.TYPE);
+                "--set=catalog.defect.type=" + AllocatingConnector.TYPE,
+                HeldQuery.createHoldOption(directory));
+        observer = new ClusterObserver(cluster, ProcessCluster.FIRST_CLUSTER);
     }
 
     @AfterAll
     void stopCluster() {
+        observer.close();
         cluster.close();
     }
 
@@ -62,14 +73,14 @@ class CoordinatorHeapIT {
 
     @ParameterizedTest
     @ValueSource(strings = {"job_thread", "other_thread", "leak"})
-    void planningThatExhaustsTheHeapLeavesAllCoordinators(String schema) throws SQLException {
+    void planningThatExhaustsTheHeapLeavesAllCoordinators(String schema) throws SQLException, IOException {
         assertCoordinatorsReturn(
                 "SELECT * FROM defect.%s.\"1000\"".formatted(schema), StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"permitted", "uncaught"})
-    void permittedCommitThatExhaustsTheHeapLeavesAllCoordinators(String schema) throws SQLException {
+    void permittedCommitThatExhaustsTheHeapLeavesAllCoordinators(String schema) throws SQLException, IOException {
         assertCoordinatorsReturn("CREATE SCHEMA defect." + schema, CoordinatorErrorCode.COMMIT_OUTCOME_UNKNOWN);
     }
 
@@ -81,6 +92,7 @@ class CoordinatorHeapIT {
                 .findFirst()
                 .orElseThrow());
         long restartCount = cluster.countHeapRestarts();
+        Map<LocalNode, Long> restartCounts = countRestartsByCoordinator();
         try {
             assertFailsAlone(
                     "SELECT * FROM defect.job_thread.\"1000\"", StandardErrorCode.GENERIC_INSUFFICIENT_RESOURCES);
@@ -91,6 +103,7 @@ class CoordinatorHeapIT {
             cluster.restartDeadNodes();
             awaitAllCoordinators();
         }
+        assertEachRestartedAtMostOnce(restartCounts);
     }
 
     @Test
@@ -108,14 +121,36 @@ class CoordinatorHeapIT {
         }
     }
 
-    private void assertCoordinatorsReturn(String sql, ErrorCode expectedCode) throws SQLException {
-        long restartCount = cluster.countHeapRestarts();
+    private void assertCoordinatorsReturn(String sql, ErrorCode expectedCode) throws SQLException, IOException {
+        Map<LocalNode, Long> restartCounts = countRestartsByCoordinator();
 
-        assertFailsAlone(sql, expectedCode);
+        try (HeldQuery running = HeldQuery.start(cluster, observer, List.of(RUNNING_QUERY))) {
+            assertFails(sql, expectedCode);
+            ProcessCluster.waitUntil(
+                    "a coordinator has restarted",
+                    () -> !countRestartsByCoordinator().equals(restartCounts));
+            awaitAllCoordinators();
 
-        ProcessCluster.waitUntil("a coordinator has restarted", () -> cluster.countHeapRestarts() > restartCount);
-        awaitAllCoordinators();
+            assertThat(running.release()).containsExactly(List.of(1_500_000L));
+        }
         assertThat(cluster.query("SELECT count(*) FROM tpch.tiny.nation")).containsExactly(List.of(25L));
+        assertEachRestartedAtMostOnce(restartCounts);
+    }
+
+    private Map<LocalNode, Long> countRestartsByCoordinator() {
+        return Maps.toMap(cluster.getNodes(Role.COORDINATOR), ProcessCluster::countHeapRestarts);
+    }
+
+    private void assertEachRestartedAtMostOnce(Map<LocalNode, Long> earlierCounts) {
+        earlierCounts.forEach((node, count) ->
+                assertThat(ProcessCluster.countHeapRestarts(node)).as(node.id()).isLessThanOrEqualTo(count + 1));
+    }
+
+    private void assertFails(String sql, ErrorCode expectedCode) {
+        assertThatThrownBy(() -> cluster.query(sql))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(e.getErrorCode()).as(e.getMessage()).isEqualTo(expectedCode.getNumber()));
     }
 
     private void awaitAllCoordinators() {
@@ -131,10 +166,7 @@ class CoordinatorHeapIT {
     }
 
     private void assertFailsAlone(String sql, ErrorCode expectedCode) throws SQLException {
-        assertThatThrownBy(() -> cluster.query(sql))
-                .isInstanceOfSatisfying(
-                        SQLException.class,
-                        e -> assertThat(e.getErrorCode()).as(e.getMessage()).isEqualTo(expectedCode.getNumber()));
+        assertFails(sql, expectedCode);
         assertThat(cluster.query("SELECT count(*) FROM tpch.tiny.nation")).containsExactly(List.of(25L));
     }
 

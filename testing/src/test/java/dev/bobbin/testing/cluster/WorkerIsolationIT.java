@@ -20,6 +20,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -46,6 +47,11 @@ class WorkerIsolationIT {
                 "--worker-threads=1",
                 "--worker-memory=512MB",
                 "--set=worker.max-spill-size=200MB");
+    }
+
+    @AfterEach
+    void checkThatNoNodeHasRestarted() {
+        assertThat(cluster.countHeapRestarts()).isZero();
     }
 
     @AfterAll

@@ -1,0 +1,96 @@
+package dev.bobbin.coordinator.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Suppliers;
+import dev.bobbin.core.process.ProcessRestarter;
+import dev.bobbin.testing.ExpectedFailure;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Restarts a JVM whose heap has no free byte. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ProcessRestartTest {
+    /** Fills its heap, writes one byte, and restarts once it has read one. The next JVM prints its state and its process ID. */
+    public static final class FullHeapProgram {
+        private static Object[] leakedChain = new Object[0];
+
+        private FullHeapProgram() {}
+
+        public static void main(String[] arguments) throws IOException {
+            if (!ProcessRestarter.getInheritedState().isEmpty()) {
+                System.out.print(ProcessRestarter.getInheritedState() + " "
+                        + ProcessHandle.current().pid());
+                return;
+            }
+            ProcessRestarter restarter = new ProcessRestarter(2 << 20);
+            Runtime.getRuntime().addShutdownHook(new Thread(restarter::disableRestart));
+            Supplier<String> state = Suppliers.ofInstance("restarted");
+            FileInputStream input = new FileInputStream(FileDescriptor.in);
+            FileOutputStream output = new FileOutputStream(FileDescriptor.out);
+            output.write(0);
+            var _ = input.read();
+            try {
+                while (leakedChain.length < 2) {
+                    leakedChain = new Object[] {leakedChain};
+                }
+            } catch (OutOfMemoryError _) {
+                output.write(0);
+            }
+            var _ = input.read();
+            restarter.restartProcess(state);
+        }
+    }
+
+    @Test
+    void nextJvmHasTheStateAndTheProcessId() throws IOException {
+        Process process = startWithFullHeap();
+
+        assertThat(readOutputAfterRestart(process)).isEqualTo("restarted " + process.pid());
+    }
+
+    /** The JVM needs heap to start the thread that handles a signal. */
+    @Test
+    @ExpectedFailure(value = "one-statement-takes-the-majority", isIntermittent = true)
+    void sigtermStopsAProcessWhoseHeapIsFull() throws IOException, InterruptedException {
+        Process process = startWithFullHeap();
+
+        process.toHandle().destroy();
+        var _ = process.waitFor(2, TimeUnit.SECONDS);
+
+        assertThat(readOutputAfterRestart(process)).isEmpty();
+    }
+
+    private static Process startWithFullHeap() throws IOException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx24m",
+                        "-XX:+UseSerialGC",
+                        "-Xlog:disable",
+                        "-XX:+DisplayVMOutputToStderr",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        FullHeapProgram.class.getName())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        assertThat(process.getInputStream().read()).isZero();
+        process.getOutputStream().write(0);
+        process.getOutputStream().flush();
+        assertThat(process.getInputStream().read()).isZero();
+        return process;
+    }
+
+    private static String readOutputAfterRestart(Process process) throws IOException {
+        process.getOutputStream().close();
+        return new String(process.getInputStream().readAllBytes(), UTF_8);
+    }
+}
