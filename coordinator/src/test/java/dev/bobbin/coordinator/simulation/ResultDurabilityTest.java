@@ -76,6 +76,22 @@ class ResultDurabilityTest {
     }
 
     @Test
+    void onlyTaskIsRepeatedIfNewNodesReplaceBothOfItsNodesAfterAFailover() {
+        options.spoolNodeCount = 4;
+        SimulatedCluster cluster = SimulatedCluster.start(options);
+        SimulatedClient client = cluster.submit(QuerySpec.createChain(1, 1, 100));
+        List<SimulatedSpoolNode> holders = holdLastCommit(cluster);
+        holders.forEach(holder -> holder.crash(true));
+        cluster.log.getLeader().crash(true);
+        cluster.workers.forEach(worker -> worker.blockedTargets.clear());
+        cluster.events.runFor(10_000);
+        holders.forEach(holder -> cluster.addSpoolNode(holder.rack));
+
+        assertThat(cluster.runUntilDone(client)).isLessThan(60_000);
+        assertThat(client.failure).isNull();
+    }
+
+    @Test
     void nodesAreNotDrainedBeforeAnUncommittedResultIsCopied() {
         options.spoolNodeCount = 4;
         options.properties.put("scheduler.suspicion-timeout", "10s");

@@ -55,10 +55,11 @@ final class AbsentObjects {
                 || isAbsent(nodes, winner, minAbsenceMillis);
     }
 
+    /** A node can be forgotten while it has a replica of an object that is not committed. */
     static boolean isAbsent(SpoolNodes nodes, SavedObject object, long minAbsenceMillis) {
         return nodes.canWrite()
                 && object.replicas().stream()
-                        .map(nodes::getNode)
+                        .flatMap(replica -> nodes.find(replica.nodeId()).stream())
                         .allMatch(node -> isAbsent(nodes, node, minAbsenceMillis));
     }
 
