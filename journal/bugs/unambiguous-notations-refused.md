@@ -21,6 +21,7 @@
   `TextMisreadTest.refusesTheOrderOfNumbersThatFollowOnlyMarkersInTheSearchedBytes` is expected to fail.
 - **Why the copy stays refused:** The copy would be ordinary text, with a silently wrong order, and the values cannot be converted safely. The error names
   the column, the cause and three remedies.
-- **Cost:** The first query after a change of such a table reads up to 128 MB on the coordinator. Beyond those bytes, the first number or date of a sparse
+- **Cost:** The first query after a change of such a table reads up to 128 MB on the coordinator. `DESCRIBE` of a new CSV file of 70 MB with an empty column took 2.2, 1.9 and 2.7 s, and 0.2 s
+  in 0.4.0 (three alternating runs after a first, one worker of 1 GB, all processes on 4 cores of a shared machine). Beyond those bytes, the first number or date of a sparse
   column is still an error that names the declaration. A larger table with one offset that some zone has for half of the year needs a conversion or a declaration to be ordered.
 - **Test:** `TextOrderTest.readsButDoesNotOrderTheValuesAfterTheInspectedRows`; `readsTextExactlyAsWritten` has the tester's values.

@@ -241,6 +241,9 @@ class TextOrderTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             `` | 12/31/2024~4/19/2025 | dates
             `` | n/a~9~10 | markers
+            `` | 7,25~1250,5 | separators
+            `` | 10:30~9:15 | dates
+            `` | 2024-01-01T10:00:00+02:00~2024-01-01T09:00:00Z | different offsets
             NA | 9~10 | markers
             2024-10-27 02:30:00+02 | 2024-10-27 02:10:00+01 | different offsets
             """)
@@ -256,6 +259,7 @@ class TextOrderTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             `` | 9~10 | 10
+            `` | 2024-01-31 | DATE '2024-01-31'
             NA | EU | 'NA'
             2024-10-27 02:30:00+08 | 2024-10-27 02:40:00+08 | '2024-10-27 02:40:00+08'
             """)
