@@ -136,6 +136,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The long promise checks](long-promise-checks.md)
 - [Four loosened checks are strict again](strict-checks-restored.md)
 - [The checks that release 0.4.0 loosened](review-of-loosened-checks.md)
+- [The checks that later fixes changed](review-of-changed-checks.md)
 - [Fault tests that cannot race with their query](deterministic-fault-tests.md)
 - [Oracles for the query fuzzer](query-fuzzer.md)
 - [Testing for the bugs of other engines](bugs-of-other-engines.md)
