@@ -24,4 +24,5 @@ Independent testers of these connectors left the suspicions below. A link leads 
 | PostgreSQL: a view's zone; a foreign table's collation | [Fixed](postgres-view-evaluated-in-utc.md); [fixed](postgres-foreign-table-ignores-bytewise-equality.md) |
 | Unreadable values of hidden rows | Fixed for [files](file-error-reveals-hidden-rows.md) and [PostgreSQL](postgres-error-reveals-hidden-rows.md) |
 | Splits that are opened ahead | [Fixed](splits-opened-ahead-hold-uncounted-memory.md) |
+| After three canceled scans of 1,000,000 files, a coordinator of 1 GB refuses the next query | Not reproduced with an inferred local table: once with 1,000,000 files, and in two rounds with 60,000 files whose paths take as much heap. |
 | PostgreSQL 12 to 14 | Not run; the tests use version 15. |
