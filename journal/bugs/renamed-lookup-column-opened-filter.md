@@ -10,6 +10,7 @@
 - **Cost:** A rule with an unqualified outer column fails until it is qualified.
 - **Other forms in views:** `EXISTS (SELECT 1 FROM readers WHERE name = current_user AND region = 'EU')` tests the outer `region` once `readers` has lost
   that column, and its text and tables are then those of a valid correlated view. So a new view records its unqualified outer names, and is stale if it
-  gains one (`renamedColumnOfASubqueryDoesNotOpenAView`). A view of an earlier release or another engine has no such record, and nothing can tell it from a
+  gains one (`renamedColumnOfASubqueryDoesNotOpenAView`). The first version recorded a set of unqualified names, and a tester of that fix
+  opened views with a second use of a name and with a repeated alias. Each use now counts, as does a qualifier that a nearer table has. A view of an earlier release or another engine has no such record, and nothing can tell it from a
   valid one. `KnownViewIssuesTest.anOlderViewIsStaleIfASubqueryLosesAColumn` is expected to fail.
 - **Test:** `RuleMeaningTest.conditionWithADeniedRenamedOrFilteredInputIsRefused`.

@@ -405,6 +405,22 @@ class RuleMeaningTest {
     }
 
     @Test
+    void renamedColumnDoesNotOpenAViewThatRepeatsItsNameOrItsAlias() {
+        runner.execute("CREATE TABLE viewers (name, region) AS VALUES ('ann', 'US')", OWNER);
+        List<String> views = Stream.of(
+                        "EXISTS (SELECT 1 FROM viewers WHERE region = 'EU') AND EXISTS (SELECT 1 FROM areas WHERE area = region)",
+                        "EXISTS (SELECT 1 FROM viewers invoices WHERE invoices.region = 'EU')")
+                .map(RuleMeaningTest::createView)
+                .toList();
+        views.forEach(view -> assertThat(readRows(NO_RULE, view, ANN)).isEmpty());
+        runner.execute("ALTER TABLE viewers RENAME COLUMN region TO area", OWNER);
+
+        assertThat(views)
+                .allSatisfy(view -> assertThatThrownBy(() -> planStatement(NO_RULE, view, ANN))
+                        .hasMessageContaining("is stale"));
+    }
+
+    @Test
     void deniedNameDoesNotResolveToAnOuterQuery() {
         String sql = "SELECT * FROM invoices WHERE region IN (SELECT region FROM (SELECT * FROM members))";
         assertThatThrownBy(() -> planStatement(NO_RULE, sql, ANN)).hasMessageContaining("Access Denied");

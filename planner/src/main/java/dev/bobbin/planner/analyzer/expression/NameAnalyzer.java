@@ -93,15 +93,24 @@ public final class NameAnalyzer {
         if (field == null) {
             return null;
         }
-        if (parts.size() == 1 && scope.names().isOuterField(field)) {
-            checkOuterColumn(parts.getFirst(), node, scope.context().getNames().inputs());
+        if (scope.names().isOuterField(field) && (parts.size() == 1 || skipsNearerRelation(parts, field, scope))) {
+            checkOuterColumn(parts.getLast(), node, scope.context().getNames().inputs());
         }
         return field.symbol();
     }
 
+    /** Returns whether a nearer relation has the qualifier of {@code parts}, but not its column. */
+    private static boolean skipsNearerRelation(List<String> parts, Field field, ExpressionScope scope) {
+        return scope.names()
+                .findRelation(parts.subList(0, parts.size() - 1))
+                .filter(relation -> !relation.fields().contains(field)
+                        && !relation.hiddenFields().contains(field))
+                .isPresent();
+    }
+
     /** An unqualified name resolves to an enclosing query whenever the nearest one lacks it, which can make a condition always true. */
     private static void checkOuterColumn(String name, Node node, DefinitionInputs inputs) {
-        inputs.addOuterName(name);
+        inputs.addOuterName(name, node);
         if (inputs.isDeniedColumn(name)) {
             throw createError(
                     StandardErrorCode.PERMISSION_DENIED,

@@ -5,6 +5,8 @@ import static dev.bobbin.planner.syntax.SemanticErrorCode.VIEW_IS_RECURSIVE;
 import static dev.bobbin.planner.syntax.SemanticErrorCode.VIEW_IS_STALE;
 import static dev.bobbin.planner.syntax.SemanticErrors.createError;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multisets;
 import com.google.common.collect.Streams;
 import dev.bobbin.core.error.BobbinException;
 import dev.bobbin.core.error.ErrorType;
@@ -95,7 +97,10 @@ public final class ViewAnalyzer {
             throw RestrictionAnalyzer.createDeviationError("The query of view " + name, deviation.get());
         }
         List<String> outerNames = view.outerNames();
-        if (outerNames != null && !outerNames.containsAll(inner.inputs().listOuterNames())) {
+        if (outerNames != null
+                && !Multisets.containsOccurrences(
+                        HashMultiset.create(outerNames),
+                        HashMultiset.create(inner.inputs().listOuterNames()))) {
             throw createError(
                     VIEW_IS_STALE,
                     node,

@@ -2,7 +2,7 @@ package dev.bobbin.planner.analyzer.scope;
 
 import dev.bobbin.plan.expression.Expression.ColumnReference;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
-import java.util.ArrayList;
+import io.trino.sql.tree.Node;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class DefinitionInputs {
 
     private final IdentityHashMap<AnalyzedNode, Restriction> restrictedRelations;
     private final Set<String> deniedColumns = new HashSet<>();
-    private final List<String> outerNames = new ArrayList<>();
+    private final IdentityHashMap<Node, String> outerNames = new IdentityHashMap<>();
     private @Nullable String deviation;
     private boolean readsRelation;
     private boolean readsBuiltInTable;
@@ -117,17 +117,18 @@ public final class DefinitionInputs {
         }
     }
 
-    /** Adds an unqualified name that the tables of a sub-query lack, and that an enclosing query has. */
-    public void addOuterName(String name) {
-        outerNames.add(name);
+    /** Adds a name that the tables of a sub-query lack, and that an enclosing query has. */
+    public void addOuterName(String name, Node node) {
+        outerNames.put(node, name);
     }
 
     public int getOuterNameCount() {
         return outerNames.size();
     }
 
+    /** Returns each name once for each of its uses. */
     public List<String> listOuterNames() {
-        return outerNames.stream().distinct().sorted().toList();
+        return outerNames.values().stream().sorted().toList();
     }
 
     /** In a rule, a name that a lookup table has lost would otherwise resolve to the restricted table. */
