@@ -10,7 +10,8 @@
   unrestricted column counts as a shown value. `RowUses` tells a top-N whose values decide about other rows from one whose rows are the view's.
 - **Failed attempts:** The first version recognized a match only by a column of the filtered table. A tester of the planner hid aggregates by `count(*)`, a
   `FILTER` and a constant flag, and tested a latest status through a join. Now only a test of unrestricted values that no outer join pads is exempt.
-  Accepting every condition among readable tables is wrong: `patients LEFT JOIN (diagnoses that are not
+  Allowing only the partition keys in conditions above a rank then refused the usual view of change data, which joins a dimension by a foreign key.
+  Such a column may again equal a table's column, as a maximum may, but not one of `VALUES`. Accepting every condition among readable tables is wrong: `patients LEFT JOIN (diagnoses that are not
   sensitive)` shows a patient's diagnosis once the list of sensitive ones is filtered.
 - **Cost:** A rank among rows of the denied table is still refused, since it can select a row that the view hides from its owner. The analysis walks
   the text four more times; not timed.

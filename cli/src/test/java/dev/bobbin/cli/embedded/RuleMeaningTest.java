@@ -249,6 +249,8 @@ class RuleMeaningTest {
                 "SELECT IF(NOT EXISTS (SELECT 1 FROM blocked), '***', region) x FROM contracts",
                 "SELECT IF(sum(year(signed)) > sum(length(region)), max(signed)) x, coalesce(max(region), CAST(min(signed) AS varchar)) y FROM contracts JOIN blocked ON code = region",
                 "SELECT IF(count(*) = 0, 0, sum(year(signed)) / count(*)) x, IF(count(*) >= 5, max(signed)) y FROM contracts JOIN blocked ON code = region",
+                "SELECT signed FROM (SELECT code, row_number() OVER (PARTITION BY k ORDER BY code) n FROM (SELECT length(code) k, code FROM blocked)) LEFT JOIN contracts ON region = code WHERE n = 1",
+                "SELECT IF(sum(length(code)) > max(year(signed)), sum(length(code)) - max(year(signed)), 0) x FROM contracts JOIN blocked ON code = region",
                 "SELECT IF(count(code) < 5, NULL, max(signed)) x FROM contracts JOIN blocked ON code = region",
                 "SELECT IF(avg(length(code)) = 0, NULL, sum(year(signed)) / avg(length(code))) x FROM contracts JOIN blocked ON code = region"
             })
@@ -272,7 +274,7 @@ class RuleMeaningTest {
                 "SELECT IF(count(*) > count(DISTINCT signed), NULL, max(region)) x FROM contracts LEFT JOIN blocked ON code = region",
                 "SELECT IF(count(k) > 1, NULL, max(v)) x FROM (SELECT region k, signed v FROM contracts UNION ALL SELECT area, NULL FROM areas JOIN blocked ON code = area) GROUP BY k",
                 "SELECT IF(count(code) > 0, NULL, sum(year(signed)) / (count(*) - count(code))) x FROM contracts LEFT JOIN blocked ON code = region",
-                "SELECT signed FROM contracts JOIN (SELECT k, code FROM (SELECT k, code, rank() OVER (PARTITION BY k ORDER BY code) n FROM (SELECT length(code) k, code FROM blocked)) WHERE n = 1) ON k = length(region) JOIN areas ON area = code",
+                "SELECT signed FROM contracts JOIN (SELECT k, code FROM (SELECT k, code, rank() OVER (PARTITION BY k ORDER BY code) n FROM (SELECT length(code) k, code FROM blocked)) WHERE n = 1) ON k = length(region) JOIN (VALUES 'ok') v(status) ON status = code",
                 "SELECT IF(count(code) = 0, max(signed)) x FROM contracts LEFT JOIN blocked ON code = region",
                 "SELECT IF(EXISTS (SELECT 1 FROM blocked), NULL, (SELECT max(region) FROM contracts)) x",
                 "SELECT IF(code IS NOT NULL, NULL, name) x FROM contracts JOIN areas ON area = region LEFT JOIN blocked ON code = region",

@@ -16,6 +16,7 @@ import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
 import dev.bobbin.planner.analyzed.Subqueries;
 import dev.bobbin.planner.analyzed.Subquery;
 import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
+import dev.bobbin.planner.logical.Columns;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -245,7 +246,7 @@ final class ExclusionFinder {
                                 && (rowUses.isJoined(sort) || !lineage.readsUnrestrictedColumn(sort.outputs()))));
     }
 
-    /** A condition on a rank among the rows of filtered tables is a top-N of each partition. Other conditions may then read only the partition keys. */
+    /** A condition on a rank among the rows of filtered tables is a top-N of each partition, so it makes their values chosen ones. */
     private void acceptRankConditions(AnalyzedNode.Window window) {
         List<ColumnReference> testedRanks = window.calls().stream()
                 .filter(call -> RANKING_FUNCTIONS.contains(call.name()) && lineage.isReadByCondition(call.output()))
@@ -257,7 +258,7 @@ final class ExclusionFinder {
                     window.outputs().stream()
                             .filter(column -> !window.partitionKeys().contains(column))
                             .toList(),
-                    Effect.UNKNOWN);
+                    Effect.CHOSEN);
             testedRanks.forEach(rank -> effects.put(rank.index(), Effect.LOST));
         }
     }
@@ -412,6 +413,7 @@ final class ExclusionFinder {
         return effect.isChosen()
                 && other.type() != SimpleType.BOOLEAN
                 && findEffect(other).isMember()
+                && !lineage.readsOnlyLiteralRows(other)
                 && !subqueries.getReferencedSymbols(other).isEmpty();
     }
 
@@ -499,7 +501,7 @@ final class ExclusionFinder {
 
     /**
      * Returns whether {@code result} shows a value that {@code test} may be meant to hide. That includes an aggregate of an unrestricted
-     * column if {@code test} may look for a match in a restricted table, unless it only guards a divisor.
+     * column if {@code test} may look for a match in a restricted table, unless it only guards a divisor or compares the operands of {@code result}.
      */
     private boolean showsValue(Expression result, Expression test) {
         if (showsUnchangedValue(result)) {
@@ -507,7 +509,15 @@ final class ExclusionFinder {
         }
         return lineage.readsUnrestrictedColumn(List.of(result))
                 && lineage.mayTestForMatch(test)
-                && !guardsDivisor(test, result);
+                && !guardsDivisor(test, result)
+                && !comparesOwnOperands(test, result);
+    }
+
+    /** Returns whether {@code test} compares an unrestricted value, and {@code result} is computed from all that it compares. */
+    private boolean comparesOwnOperands(Expression test, Expression result) {
+        return !Subqueries.containsSubquery(test)
+                && lineage.readsUnrestrictedColumn(List.of(test))
+                && Columns.containsAll(subqueries.getReferencedSymbols(result), subqueries.getReferencedSymbols(test));
     }
 
     private static boolean guardsDivisor(Expression test, Expression result) {

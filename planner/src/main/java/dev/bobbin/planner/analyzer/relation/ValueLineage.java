@@ -46,6 +46,7 @@ final class ValueLineage {
 
     private final BitSet restrictedColumns = new BitSet();
     private final BitSet scannedColumns = new BitSet();
+    private final BitSet literalColumns = new BitSet();
     private final BitSet matchIndicators = new BitSet();
     private final List<Expression> conditions = new ArrayList<>();
 
@@ -76,6 +77,14 @@ final class ValueLineage {
     /** Returns whether one of {@code values} is computed from a column that no rule restricts. */
     boolean readsUnrestrictedColumn(Collection<? extends Expression> values) {
         return findDependencies(values).intersects(scannedColumns);
+    }
+
+    /** Returns whether {@code value} is computed from VALUES, and from no table. */
+    boolean readsOnlyLiteralRows(Expression value) {
+        BitSet symbols = findDependencies(List.of(value));
+        return symbols.intersects(literalColumns)
+                && !symbols.intersects(scannedColumns)
+                && !symbols.intersects(restrictedColumns);
     }
 
     boolean isReadByCondition(ColumnReference symbol) {
@@ -128,6 +137,7 @@ final class ValueLineage {
                 .forEach(column -> restrictedColumns.set(column.index()));
         switch (node) {
             case AnalyzedNode.Scan scan -> scan.outputs().forEach(column -> scannedColumns.set(column.index()));
+            case AnalyzedNode.Values values -> values.outputs().forEach(column -> literalColumns.set(column.index()));
             case AnalyzedNode.Project project -> defineSymbols(project.outputs(), project.expressions(), true);
             case AnalyzedNode.Reference reference -> {
                 List<ColumnReference> outputs = reference.outputs();
