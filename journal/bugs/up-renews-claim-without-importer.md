@@ -5,6 +5,8 @@
   imported, although no operator had made a claim.
 - **Cause:** For the type `iceberg`, the renewal asked only whether an earlier start had made the claim.
 - **Fix:** Each start records its catalogs that have, or have had, `register_table` or `add_files` enabled. A claim is renewed only if those of its start are present.
+- **After an upgrade:** An independent tester found that the lines of 0.4.0 counted as having no such catalog. They now get those of the last start's configuration
+  (`theFirstStartAfterAnUpgradeWithoutAnImporterHasNoClaim`).
 - **Not built:** Requiring every earlier catalog would stop the collector of each user who has once tried a catalog. What other engines register in an omitted
   catalog therefore stays [unprotected](registration-in-invisible-catalog.md).
 - **Cost:** After such a catalog is removed or renamed for good, the warehouses need one `warehouse claim`.

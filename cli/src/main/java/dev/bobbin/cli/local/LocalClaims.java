@@ -10,6 +10,7 @@ import dev.bobbin.connectors.iceberg.deletion.StorageClaims;
 import dev.bobbin.connectors.iceberg.metastore.WarehouseIdentity;
 import dev.bobbin.coordinator.identity.TokenExchange;
 import dev.bobbin.core.config.Configuration;
+import dev.bobbin.core.config.ConfigurationException;
 import dev.bobbin.core.io.FileIdentity;
 import dev.bobbin.filesystem.LocalStorage;
 import dev.bobbin.spi.registry.CatalogLoader;
@@ -17,6 +18,7 @@ import dev.bobbin.spi.write.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,7 +35,34 @@ final class LocalClaims {
      */
     private record EarlierIdentity(String mount, List<String> importers) {}
 
+    private static final String IDENTITIES_FILE = "cluster-identities";
+
     private LocalClaims() {}
+
+    /** Gives the importers of {@code lastStart} to the identities that have none, as those of release 0.4.0. */
+    static void addImporters(Path root, Configuration lastStart) throws IOException {
+        Path file = root.resolve(IDENTITIES_FILE);
+        String importers;
+        try {
+            importers = CatalogLoader.findCatalogNames(lastStart).stream()
+                    .filter(name -> IcebergConnector.mayAdoptAnyFile(lastStart, name))
+                    .map(name -> name + " ")
+                    .collect(Collectors.joining());
+        } catch (ConfigurationException _) {
+            // No node has run with that configuration.
+            return;
+        }
+        if (!importers.isEmpty() && Files.exists(file)) {
+            List<String> lines = new ArrayList<>(Files.readAllLines(file));
+            for (int index = 1; index < lines.size(); index++) {
+                List<String> parts = Splitter.on(' ').splitToList(lines.get(index));
+                if (parts.size() == 2) {
+                    lines.set(index, parts.getFirst() + " " + importers + parts.getLast());
+                }
+            }
+            Files.write(file, lines);
+        }
+    }
 
     /** @param coordinators the configurations of the running coordinators */
     static void claimWarehouses(StateDirectory directory, List<Configuration> coordinators) throws IOException {
@@ -98,7 +127,7 @@ final class LocalClaims {
     /** Returns the earlier identities. A copy of the state directory has none. Each line has a name, the importers and the mount. */
     private static Map<String, EarlierIdentity> addIdentities(
             Path root, FileIdentity anchor, Set<String> clusters, Configuration configuration) throws IOException {
-        Path file = root.resolve("cluster-identities");
+        Path file = root.resolve(IDENTITIES_FILE);
         String header = root + " " + anchor.inode();
         List<String> stored = Files.exists(file) ? Files.readAllLines(file) : List.of();
         List<String> lines = stored.indexOf(header) == 0 ? stored : List.of(header);

@@ -78,6 +78,12 @@ public final class LocalDeployment {
                         .formatted(bindAddress, options.port));
             }
             LocalWarehouses.addWarehouseIds(namedDirectory, sharedProperties, options.emptyDirectory.isAllowed());
+            for (LocalNode node :
+                    directory.findTopology().map(directory::listNodes).orElse(List.of())) {
+                if (Files.exists(node.getConfigurationFile())) {
+                    LocalClaims.addImporters(directory.root(), node.readConfiguration());
+                }
+            }
             LocalDeployment deployment = new LocalDeployment(directory, options.createTopology());
             directory.prepare(deployment.topology, sharedProperties);
             for (LocalNode gateway : deployment.getNodes(Role.GATEWAY)) {

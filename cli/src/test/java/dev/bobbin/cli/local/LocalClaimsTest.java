@@ -93,6 +93,21 @@ class LocalClaimsTest {
         assertThat(hasClaim()).isTrue();
     }
 
+    /** Release 0.4.0 recorded no importers, so only the configuration of its last start shows them. */
+    @Test
+    void theFirstStartAfterAnUpgradeWithoutAnImporterHasNoClaim() throws IOException {
+        addCatalog("own");
+        warehouse = root.resolve("own");
+        startDeployment();
+        properties.put("catalog.lake.iceberg.add-files-procedure.enabled", "true");
+        LocalClaims.addImporters(root, Configuration.of(properties));
+
+        properties.keySet().removeIf(name -> name.startsWith("catalog.lake."));
+        startDeployment();
+
+        assertThat(hasClaim()).isFalse();
+    }
+
     @Test
     void aStartWithoutAnyOtherCatalogRenewsTheClaimOfALog() throws IOException {
         addCatalog("own");
