@@ -227,6 +227,9 @@ final class RatisServer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        if (isStarted()) {
+            CacheEviction.stopThread(getDivision());
+        }
         server.close();
     }
 
