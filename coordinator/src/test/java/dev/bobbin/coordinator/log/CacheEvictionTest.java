@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
@@ -24,7 +25,10 @@ class CacheEvictionTest {
             var _ = cluster.commitName("first");
             cluster.stop(1, 2);
             waitUntil("the member has no majority", () -> cluster.findLeader().isEmpty());
-            RatisServer server = (RatisServer) readField(cluster.getMember(0).log, "server");
+            RaftLog memberLog = cluster.getMember(0).log;
+            // The monitor would wait for the held lock, and the closing thread for the monitor.
+            ((ExecutorService) readField(memberLog, "monitorExecutor")).close();
+            RatisServer server = (RatisServer) readField(memberLog, "server");
             SegmentedRaftLog log = (SegmentedRaftLog) server.getDivision().getRaftLog();
             Object cache = readField(log, "cache");
             getField(cache, "maxCachedSegments").setInt(cache, -1);
