@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.bobbin</groupId>
     <artifactId>bobbin</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>bobbin-spi</artifactId>
 
