@@ -21,6 +21,8 @@ import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.queue.DeferredFailures.DeferredFailure;
 import dev.bobbin.gateway.routing.ClientStatement;
 import dev.bobbin.gateway.routing.DispatchResult;
+import dev.bobbin.gateway.routing.DispatchResult.Deferred;
+import dev.bobbin.gateway.routing.DispatchResult.Scope;
 import dev.bobbin.gateway.routing.Dispatcher;
 import dev.bobbin.gateway.routing.RuntimeProcedure;
 import dev.bobbin.gateway.routing.StatementRoute;
@@ -46,9 +48,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,7 +80,12 @@ public final class QueryQueue implements AutoCloseable {
     public static final String STORE_OUTAGE_REASON = "The gateway's store is unavailable";
     public static final String PRECEDING_QUERIES_REASON = "Earlier queries are waiting in the gateway";
 
-    private record Entry(QueuedQueryHandle query, CountDownLatch resolved, AtomicReference<String> waitReason) {}
+    /** @param mayAwaitUserLimit false if the latest dispatch pass has deferred the query for another reason */
+    private record Entry(
+            QueuedQueryHandle query,
+            CountDownLatch resolved,
+            AtomicReference<String> waitReason,
+            AtomicBoolean mayAwaitUserLimit) {}
 
     private final QueueStore store;
     private final Dispatcher dispatcher;
@@ -181,7 +190,7 @@ public final class QueryQueue implements AutoCloseable {
                 .awaitResult(() -> publishRegistration(statement, outcome))
                 .orElse(false);
         // A cancel would abort a transaction.
-        if (!overLimit || route.requiredClusterId() != null) {
+        if (!overLimit || statement.session().transactionId() != null) {
             return reply;
         }
         QueuedQuery stored = QueuedQuery.create(statement);
@@ -253,12 +262,22 @@ public final class QueryQueue implements AutoCloseable {
     }
 
     /**
-     * Returns whether a new statement would overtake a waiting one: one of the same user and routing group, or one of the
-     * same group that waits for a cluster rather than for its user's limit. While the store fails, no waiting one can leave.
+     * Returns whether a new statement would overtake a waiting one. While the store fails, no waiting one can leave.
      */
     public boolean hasPrecedingQuery(StatementRoute route) {
-        return storeOutage == null
-                && route.requiredClusterId() == null
+        return storeOutage == null && (hasPrecedingQueryAtUserLimit(route) || hasPrecedingQueryInGroup(route));
+    }
+
+    private boolean hasPrecedingQueryAtUserLimit(StatementRoute route) {
+        return route.rules().findUserLimit(route.user()).isPresent()
+                && entries.values().stream()
+                        .anyMatch(entry -> entry.mayAwaitUserLimit().get()
+                                && entry.query().getUser().equals(route.user()));
+    }
+
+    /** Counts the waiting statements of the same user, and those that wait for a cluster rather than for their user's limit. */
+    private boolean hasPrecedingQueryInGroup(StatementRoute route) {
+        return dispatcher.competesInGroup(route)
                 && entries.values().stream()
                         .map(entry -> entry.query().route())
                         .filter(waiting -> waiting.group().equals(route.group()))
@@ -480,7 +499,11 @@ public final class QueryQueue implements AutoCloseable {
             if (knownOutcomeIds.getIfPresent(queryId) != null || query.getAge().compareTo(MAX_NEW_QUERY_AGE) > 0) {
                 ownerLookup.recordReappearance(queryId);
             }
-            return new Entry(query, new CountDownLatch(1), new AtomicReference<>(PRECEDING_QUERIES_REASON));
+            return new Entry(
+                    query,
+                    new CountDownLatch(1),
+                    new AtomicReference<>(PRECEDING_QUERIES_REASON),
+                    new AtomicBoolean(true));
         });
     }
 
@@ -511,7 +534,11 @@ public final class QueryQueue implements AutoCloseable {
             return entry;
         }
         QueryId queryId = entry.query().queryId();
-        Entry refreshed = new Entry(loadHandle(queryId).orElse(entry.query()), entry.resolved(), entry.waitReason());
+        Entry refreshed = new Entry(
+                loadHandle(queryId).orElse(entry.query()),
+                entry.resolved(),
+                entry.waitReason(),
+                entry.mayAwaitUserLimit());
         entries.replace(queryId, entry, refreshed);
         return refreshed;
     }
@@ -526,7 +553,7 @@ public final class QueryQueue implements AutoCloseable {
         entriesExpiry = Deadline.after(OwnerLookup.CLUSTER_MEMORY_DURATION);
         applyDeferredFailures();
         // Capacity that becomes free during this pass must not let a later query overtake an earlier one.
-        Map<List<String>, String> waitReasonsByUserAndGroup = new HashMap<>();
+        Map<List<String>, Deferred> deferralsByScopeKey = new HashMap<>();
         RuntimeException rowFailure = null;
         boolean leadersDiscovered = ownerLookup.awaitLeaderDiscovery();
         boolean blocked = false;
@@ -536,7 +563,7 @@ public final class QueryQueue implements AutoCloseable {
                 blocked |= !leadersDiscovered
                         && entry.map(Entry::query).filter(this::mayBeRestored).isPresent();
                 if (entry.isPresent() && !blocked) {
-                    dispatchQuery(entry.get(), waitReasonsByUserAndGroup);
+                    dispatchQuery(entry.get(), deferralsByScopeKey);
                 }
             } catch (StoreUnavailableException e) {
                 throw e;
@@ -555,7 +582,7 @@ public final class QueryQueue implements AutoCloseable {
         }
     }
 
-    private void dispatchQuery(Entry entry, Map<List<String>, String> waitReasons) throws InterruptedException {
+    private void dispatchQuery(Entry entry, Map<List<String>, Deferred> deferrals) throws InterruptedException {
         QueuedQueryHandle query = entry.query();
         if (mayBeRestored(query)) {
             Optional<String> ownerId = ownerLookup.findOwnerId(query);
@@ -583,18 +610,15 @@ public final class QueryQueue implements AutoCloseable {
         try {
             checkTimeLimit(entry);
             StatementRoute route = query.route();
-            String clusterId = requireNonNullElse(route.requiredClusterId(), "");
-            List<String> groupKey = List.of(route.group(), clusterId);
-            List<String> userKey = List.of(route.group(), clusterId, route.user());
-            String earlierReason = route.kill()
-                    ? waitReasons.get(groupKey)
-                    : waitReasons.getOrDefault(userKey, waitReasons.get(groupKey));
-            switch (earlierReason == null
-                    ? dispatcher.dispatch(route, () -> claimStatement(query).filter(_ -> isStillBelowLimit(route)))
-                    : new DispatchResult.Deferred(earlierReason, false)) {
-                case DispatchResult.Deferred deferred -> {
+            Optional<Deferred> earlier = Stream.of(Scope.values())
+                    .filter(scope -> !route.kill() || scope == Scope.ROUTE)
+                    .flatMap(scope -> Stream.ofNullable(deferrals.get(createScopeKey(scope, route))))
+                    .findFirst();
+            switch (earlier.isPresent() ? earlier.get() : claimAndDispatch(query)) {
+                case Deferred deferred -> {
                     entry.waitReason().set(deferred.reason());
-                    waitReasons.put(deferred.wholeGroup() ? groupKey : userKey, deferred.reason());
+                    entry.mayAwaitUserLimit().set(deferred.scope() == Scope.USER);
+                    deferrals.put(createScopeKey(deferred.scope(), route), deferred);
                 }
                 case DispatchResult.Answered answered -> {
                     Optional<Failure> refusal = StatementResponse.findRefusal(answered.reply());
@@ -619,13 +643,38 @@ public final class QueryQueue implements AutoCloseable {
         }
     }
 
+    private static List<String> createScopeKey(Scope scope, StatementRoute route) {
+        String clusterId = requireNonNullElse(route.requiredClusterId(), "");
+        return switch (scope) {
+            case USER -> List.of(route.user());
+            case ROUTE -> List.of(route.group(), clusterId);
+            case USER_AND_ROUTE -> List.of(route.group(), clusterId, route.user());
+        };
+    }
+
+    /** The other gateways count a claim toward its user's limit, so a query that keeps waiting must not keep it. */
+    private DispatchResult claimAndDispatch(QueuedQueryHandle query) throws InterruptedException {
+        AtomicBoolean claimed = new AtomicBoolean();
+        DispatchResult result = dispatcher.dispatch(
+                query.route(),
+                () -> claimStatement(query).filter(_ -> {
+                    claimed.set(true);
+                    return isStillBelowLimit(query.route());
+                }));
+        if (claimed.get() && result instanceof Deferred && sharesLimit(query.route())) {
+            store.releaseClaim(query.queryId());
+        }
+        return result;
+    }
+
     /** Follows a claim. See {@link #confirmRegistration}. */
     private boolean isStillBelowLimit(StatementRoute route) {
         if (!sharesLimit(route)) {
             return true;
         }
+        int claimCount = store.countForeignClaims(route.user());
         adoptRecentOutcomes();
-        return dispatcher.countFreeSlots(route.user()) > 0;
+        return dispatcher.countFreeSlots(route.user()) > claimCount;
     }
 
     /** Returns empty if the query has an outcome, or another gateway's claim. */

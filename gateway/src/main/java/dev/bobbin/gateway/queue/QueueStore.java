@@ -134,6 +134,14 @@ public final class QueueStore {
         return claimed;
     }
 
+    /** Ends this gateway's claim, if it has one. */
+    void releaseClaim(QueryId queryId) {
+        database.update(
+                "UPDATE queued_query SET claim_expiry_millis = 0 WHERE query_id = ? AND claim_owner = ?",
+                queryId.value(),
+                claimOwner);
+    }
+
     /** Returns false if the query already has an outcome. */
     public boolean setOutcome(QueryId queryId, QueueOutcome outcome) {
         Database.Update update = createOutcomeUpdate(queryId, outcome);

@@ -11,11 +11,19 @@ public sealed interface DispatchResult {
      * No cluster can take the statement at present.
      *
      * @param outage true if that is for lack of a leader, and false if it is because of a limit or a drain
-     * @param wholeGroup whether the reason also holds for the other users of the routing group
      */
-    record Deferred(String reason, boolean outage, boolean wholeGroup) implements DispatchResult {
+    record Deferred(String reason, boolean outage, Scope scope) implements DispatchResult {
         public Deferred(String reason, boolean outage) {
-            this(reason, outage, false);
+            this(reason, outage, Scope.USER_AND_ROUTE);
         }
+    }
+
+    /** The later statements for which the reason of a deferral also holds. */
+    enum Scope {
+        /** Those of the same user, with any routing group or cluster. */
+        USER,
+        /** Those of any user, with the same routing group and required cluster. */
+        ROUTE,
+        USER_AND_ROUTE
     }
 }

@@ -17,6 +17,7 @@ import dev.bobbin.gateway.cluster.LeaderReport;
 import dev.bobbin.gateway.cluster.LiveQueryTracker;
 import dev.bobbin.gateway.error.GatewayErrorCode;
 import dev.bobbin.gateway.history.HistoryBuffer;
+import dev.bobbin.gateway.routing.DispatchResult.Scope;
 import dev.bobbin.gateway.store.StoreUnavailableException;
 import dev.bobbin.gateway.util.Deadline;
 import dev.bobbin.http.HttpReply;
@@ -107,17 +108,29 @@ public final class Dispatcher {
         Optional<QueryId> killTarget =
                 RuntimeProcedure.KILL_QUERY.findQueryId(statement.sql(), session.preparedStatements());
         RoutingRules rules = settings.getRules();
+        String selectedGroup = rules.selectGroup(session, statement.getRequestedGroup());
+        Optional<String> requiredClusterId = killTarget
+                .or(() -> RuntimeProcedure.RESUME_QUERY.findQueryId(statement.sql(), session.preparedStatements()))
+                .or(() -> Optional.ofNullable(session.transactionId()).map(QueryId::new))
+                .map(QueryId::getClusterId);
         return new StatementRoute(
                 session.user(),
-                rules.selectGroup(session, statement.getRequestedGroup()),
+                requiredClusterId
+                        .flatMap(clusters::find)
+                        .map(cluster -> cluster.getDefinition().routingGroup())
+                        .orElse(selectedGroup),
                 rules,
-                killTarget
-                        .or(() -> RuntimeProcedure.RESUME_QUERY.findQueryId(
-                                statement.sql(), session.preparedStatements()))
-                        .or(() -> Optional.ofNullable(session.transactionId()).map(QueryId::new))
-                        .map(QueryId::getClusterId)
-                        .orElse(null),
+                requiredClusterId.orElse(null),
                 killTarget.isPresent());
+    }
+
+    /** Returns whether the statement can take a cluster's slot that another statement of its routing group waits for. */
+    public boolean competesInGroup(StatementRoute route) {
+        return route.requiredClusterId() == null
+                || clusters.find(route.requiredClusterId())
+                        .map(Cluster::getDefinition)
+                        .filter(definition -> definition.maxLiveQueries() > 0 && !definition.isDraining())
+                        .isPresent();
     }
 
     /**
@@ -144,13 +157,16 @@ public final class Dispatcher {
                     return new DispatchResult.Deferred(
                             "The live queries of user %s in cluster %s are not known yet"
                                     .formatted(user, cluster.getId()),
-                            false);
+                            false,
+                            Scope.USER);
                 }
             }
         }
         if (!reserveUser(user, limit)) {
             return new DispatchResult.Deferred(
-                    "User %s has reached the limit of %d live queries".formatted(user, limit.orElseThrow()), false);
+                    "User %s has reached the limit of %d live queries".formatted(user, limit.orElseThrow()),
+                    false,
+                    Scope.USER);
         }
         try {
             return requiredClusterId.isPresent()
@@ -218,7 +234,7 @@ public final class Dispatcher {
         candidates.removeIf(cluster -> cluster.getDefinition().isDraining());
         if (candidates.isEmpty()) {
             return new DispatchResult.Deferred(
-                    "Every cluster of routing group '%s' is draining".formatted(group), false, true);
+                    "Every cluster of routing group '%s' is draining".formatted(group), false, Scope.ROUTE);
         }
         for (Cluster cluster : candidates) {
             if (cluster.getDefinition().maxLiveQueries() > 0) {
@@ -258,7 +274,9 @@ public final class Dispatcher {
         }
         if (draining && !failed) {
             return new DispatchResult.Deferred(
-                    "Every available cluster of routing group '%s' is draining or full".formatted(group), false, true);
+                    "Every available cluster of routing group '%s' is draining or full".formatted(group),
+                    false,
+                    Scope.ROUTE);
         }
         boolean outage = failed
                 || candidates.stream()
@@ -269,7 +287,7 @@ public final class Dispatcher {
                                 : "Every available cluster of routing group '%s' is full")
                         .formatted(group),
                 outage,
-                !failed);
+                failed ? Scope.USER_AND_ROUTE : Scope.ROUTE);
     }
 
     /** A registration that is repeated or never answered is harmless, because a query starts on its first poll. */
