@@ -12,7 +12,7 @@ These suspicions came from testers' readings, or from the "same mistake" of anot
 | A view of `$files` or `$snapshots` of a denied table | Reading | `canReadDirectly` tests the base table of every metadata table |
 | Other forms of a renamed column in a view | `RuleMeaningTest` | **A leak**, [fixed](renamed-lookup-column-opened-filter.md) for new views |
 | `ST_SymDifference` and `ST_Difference` of a collection; `ST_AsEWKT` with an empty member | 4 calls | Right |
-| A materialized view stores `23:59:59.9999999` as midnight | 1 view | Its column is a `time(6)`, before and after a refresh, and the value is that of the cast, as in a table |
+| A materialized view stores `23:59:59.9999999` as midnight | 1 view | **A wrong answer**, [fixed](materialized-view-rounds-times.md) |
 | `approx_distinct` of UUIDs, and of about 256 values, differs from Trino's | 100,000 UUIDs gave 95,936 | An estimate, here within two standard errors. The manual lists the other hash. The small groups were not run |
 | `make_set_digest` refuses a decimal | 1 call | A missing overload, with an error that lists the others |
 | `json_extract_scalar` of malformed JSON is NULL where Trino returns a prefix's value | 1 call | Not wrong: the text is no JSON |

@@ -215,7 +215,7 @@ class MaterializedViewTest {
     @Test
     void storedAndComputedRowsHaveTheSameTypes() {
         executeAll(
-                "CREATE MATERIALIZED VIEW mv AS SELECT 'ab' A, CAST('c' AS char(2)) b, TINYINT '1' c, ARRAY[map(ARRAY[t], ARRAY[CAST(ROW(t) AS ROW(z timestamp with time zone))])] f, t, TIMESTAMP '2020-01-01 00:00:00.123456789' d, CAST(ROW(1) AS ROW(X smallint)) e"
+                "CREATE MATERIALIZED VIEW mv AS SELECT 'ab' A, CAST('c' AS char(2)) b, TINYINT '1' c, ARRAY[map(ARRAY[t], ARRAY[CAST(ROW(t) AS ROW(z timestamp with time zone))])] f, t, TIMESTAMP '2020-01-01 00:00:00.123456000' d, CAST(ROW(1) AS ROW(X smallint)) e"
                         + " FROM (VALUES TIMESTAMP '2026-04-01 05:00:00 Asia/Tokyo') v(t)");
         LocalQueryRunner.Result computed = runner.execute("TABLE mv", createSession("owner"));
         executeAll(REFRESH);
@@ -223,6 +223,28 @@ class MaterializedViewTest {
 
         assertThat(stored.columns()).isEqualTo(computed.columns());
         assertThat(stored.rows()).isEqualTo(computed.rows());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TIME '23:59:59.999999%s'",
+                "TIMESTAMP '2020-12-31 23:59:59.999999%s'",
+                "TIMESTAMP '2020-12-31 23:59:59.99999900000%s UTC'",
+                "ARRAY[NULL, TIME '01:02:03.000000%s']",
+                "map(ARRAY['a'], ARRAY[CAST(ROW(NULL, TIME '01:02:03.000000%s') AS ROW(Id tinyint, t time(9)))])"
+            })
+    void neverRoundsATime(String value) {
+        String create = "CREATE OR REPLACE MATERIALIZED VIEW mv AS SELECT * FROM (VALUES ROW(%s), ROW(NULL)) v(t)";
+        executeAll(create.formatted(value.formatted("0")), REFRESH);
+        assertThat(runQuery("owner", "SELECT count(t), count(*) FROM mv")).isEqualTo("[[1, 2]]");
+        assertThat(runQuery("owner", "SELECT freshness FROM system.metadata.materialized_views"))
+                .contains("FRESH");
+        executeAll(create.formatted(value.formatted("9")));
+
+        for (String sql : List.of("TABLE mv", REFRESH)) {
+            assertThatThrownBy(() -> runQuery("owner", sql)).hasMessageContainingAll("Column 't'", "would round");
+        }
     }
 
     @Test

@@ -18,6 +18,7 @@ import dev.bobbin.core.error.StandardErrorCode;
 import dev.bobbin.core.type.ArrayType;
 import dev.bobbin.core.type.MapType;
 import dev.bobbin.core.type.RowType;
+import dev.bobbin.core.type.TimeType;
 import dev.bobbin.core.type.TimestampType;
 import dev.bobbin.core.type.Type;
 import dev.bobbin.core.type.TypeCoercion;
@@ -143,6 +144,26 @@ public final class StoredValues {
     /** {@code value} is outside any lambda. */
     public static Expression convertValue(Expression value, Type target) {
         return convertValue(value, target, 0);
+    }
+
+    /** Like {@link #convertValue}, but fails with {@code message} for a value that has a time with more digits than {@code target} keeps. */
+    public static Expression convertExactly(Expression.ColumnReference column, Type target, String message) {
+        Expression converted = convertValue(column, target);
+        if (!containsPair(column.type(), target, (from, to) -> getTimePrecision(from) > getTimePrecision(to))) {
+            return converted;
+        }
+        return createIf(
+                new Call(Operators.NOT_DISTINCT, List.of(column, convertValue(converted, column.type())), BOOLEAN),
+                converted,
+                createFailure(StandardErrorCode.NOT_SUPPORTED, message, target));
+    }
+
+    private static int getTimePrecision(Type type) {
+        return switch (type) {
+            case TimeType time -> time.precision();
+            case TimestampType timestamp -> timestamp.precision();
+            default -> 0;
+        };
     }
 
     /** Returns {@code column} with all of its zoned timestamps in UTC, as a table returns them. */

@@ -36,8 +36,12 @@ public final class MaterializedViewAnalyzer {
                 rows,
                 Streams.zip(
                                 rows.outputs().stream(),
-                                view.columns().stream().map(Column::type),
-                                StoredValues::convertValue)
+                                view.columns().stream(),
+                                (value, column) -> StoredValues.convertExactly(
+                                        value,
+                                        column.type(),
+                                        "Column '%s' of materialized view %s has the type %s, which would round one of its values. Cast it in the view's query, to that type or to varchar"
+                                                .formatted(column.name(), name, column.type())))
                         .toList(),
                 context);
         return PlanBuilder.project(
