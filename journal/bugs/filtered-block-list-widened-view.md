@@ -11,6 +11,6 @@
   The second listed the excluding forms, and missed the ones above. The
   third took a maximum for any value of a visible row and ignored `coalesce`, so a tester of the planner widened views with `max(flag) = 0` and
   `coalesce(alias, name)`.
-- **Cost:** A condition on an average, a rank or an upper bound on a count of a restricted table is refused too. A sum counts as growing with its rows, and a column may equal a maximum or a first row.
+- **Cost:** A condition on an average, a rank or an upper bound on a count of a restricted table is refused too. A sum counts as growing with its rows, and a column may equal a value of a [first row](latest-filtered-row-widens-view.md).
 - **Test:** `RuleMeaningTest.exclusionByAValueOfARestrictedTableIsRefused`, `inclusionByARestrictedTableIsApplied` and
   `maskMustNotShowMoreBecauseOfAFilteredTable`.

@@ -5,9 +5,9 @@
   an Iceberg table that another engine had renamed, and for a materialized view that another engine renames.
 - **Cause:** Both checks ran only when a table was opened, which a read of stored rows avoids.
 - **Fix:** A refresh records each source's ancestors and original name (`TableOrigin`), and each read checks them with the code of a direct read. Opening a
-  materialized view checks its own original name. Listings still show a denied partition's column names, since they open no table.
+  materialized view checks its own original name.
 - **Failed attempts:** None.
 - **Cost:** A refresh of 0.4.0 has no such record. Until the next one, a user to whom any limiting rule of a source's catalog applies needs that source
   to be available.
-- **Test:** `MaterializedViewTest.rulesOfTheOriginalNameOfASourceApply` and `rulesOfItsOriginalNameApply`. The partition case was run only by the
-  tester's script.
+- **Test:** `MaterializedViewTest.rulesOfTheOriginalNameOfASourceApply` and `rulesOfItsOriginalNameApply`. For a partition,
+  `PostgresCatalogIT.theStoredRowsOfAPartitionFollowTheRulesOfItsTable`.

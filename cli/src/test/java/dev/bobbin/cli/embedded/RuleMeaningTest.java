@@ -289,11 +289,52 @@ class RuleMeaningTest {
                 "SELECT x FROM (SELECT *, rank() OVER (ORDER BY p) n FROM (SELECT code x, 0 p FROM blocked UNION ALL SELECT region, 1 FROM contracts)) WHERE n = 1",
                 "SELECT signed FROM contracts JOIN (SELECT area FROM areas WHERE area NOT IN (SELECT code FROM blocked)) ON area = region",
                 "SELECT signed FROM contracts JOIN (SELECT coalesce(code, area) x FROM areas LEFT JOIN blocked ON code = area) ON x = region",
+                "SELECT signed FROM contracts JOIN (SELECT max(code) latest FROM blocked) ON region = latest",
+                "SELECT signed FROM (SELECT max(code) region FROM blocked) JOIN (TABLE contracts) USING (region)",
+                "SELECT signed FROM contracts JOIN (SELECT code FROM blocked ORDER BY code DESC LIMIT 1) ON region = code",
+                "SELECT signed FROM (SELECT *, max(code) OVER () latest FROM contracts, blocked) WHERE region = latest",
                 "SELECT name FROM contracts LEFT JOIN (SELECT * FROM areas WHERE area NOT IN (SELECT code FROM blocked)) ON area = region"
             })
     void viewThatCanShowMoreBecauseOfAFilteredTableIsRefused(String query) {
         assertThatThrownBy(() -> planStatement(NO_RULE, createViewOf(query), ANN))
                 .hasMessageContaining("excludes rows");
+    }
+
+    @Test
+    void maximumMaySelectTheRowsOfItsOwnTableThroughADeniedView() {
+        runner.execute("CREATE VIEW staging.codes AS TABLE blocked", OWNER);
+        String view = createViewOf("SELECT code FROM staging.codes WHERE code = (SELECT max(code) FROM staging.codes)");
+
+        assertThat(readRows(NO_RULE, view, ANN)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("latest-filtered-row-widens-view")
+    void latestRowOfAFilteredTableSelectsNoOtherRowOfADeniedTable() {
+        runner.execute("CREATE TABLE moves (id, day, code) AS VALUES (1, 1, 'EU'), (1, 2, 'US')", OWNER);
+        String view = createViewOf("""
+                SELECT signed FROM (SELECT code, row_number() OVER (PARTITION BY id ORDER BY day DESC) n FROM moves)
+                JOIN contracts ON region = code WHERE n = 1""");
+        String rule = "{\"table\": \"moves\", \"access\": \"read\", \"filter\": \"code = 'EU'\"}";
+
+        assertThat(view)
+                .satisfiesAnyOf(
+                        sql -> assertThatThrownBy(() -> planStatement(rule, sql, ANN))
+                                .hasMessageContaining("excludes rows"),
+                        sql -> assertThat(readRows(rule, sql, ANN)).isSubsetOf(readRows(NO_RULE, sql, ANN)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "region BETWEEN region AND 'ZZ'",
+                "CAST(length(region) AS bigint) = length(region)",
+                "signed = signed AND EXISTS (SELECT 1 FROM areas a WHERE a.area = invoices.region)",
+                "EXISTS (SELECT 1 FROM areas WHERE area = area)"
+            })
+    void conditionMayCompareAColumnWithItself(String condition) {
+        assertThat(readRows(createFilterRule(condition), "TABLE invoices", ANN)).hasSize(1);
+        assertThat(readRows(NO_RULE, createView(condition), ANN)).hasSize(1);
     }
 
     @Test
@@ -384,7 +425,8 @@ class RuleMeaningTest {
                 "1 < (SELECT length(region) * count(*) FROM areas)",
                 "1 < (SELECT length(region))",
                 "lower(region) <> region AND random() < random()",
-                "region BETWEEN 'EU' AND 'EU'"
+                "region BETWEEN 'EU' AND 'EU'",
+                "signed = signed AND EXISTS (SELECT 1 FROM areas WHERE area = region)"
             })
     void viewMayCorrelateWithoutAQualifier(String condition) {
         assertThatCode(() -> planStatement(NO_RULE, createView(condition), ANN)).doesNotThrowAnyException();
@@ -482,6 +524,11 @@ class RuleMeaningTest {
                 "(SELECT b.code FROM blocked b WHERE b.code = invoices.region) IS NULL",
                 "region IS DISTINCT FROM (SELECT max(code) FROM blocked)",
                 "region > (SELECT max(code) FROM blocked)",
+                "region = (SELECT max(code) FROM blocked)",
+                "(SELECT min(code) FROM blocked) = lower(region)",
+                "region = (SELECT code FROM blocked ORDER BY code LIMIT 1)",
+                "region IN (SELECT DISTINCT code FROM blocked ORDER BY code DESC LIMIT 7)",
+                "region IN (SELECT max(code) FROM blocked GROUP BY length(code))",
                 "(SELECT max(IF(code = invoices.region, 1, 0)) FROM blocked) = 0",
                 "(SELECT min(length(code)) FROM blocked) IN (1, 2)",
                 "0 IN (SELECT max(length(code)) FROM blocked)",
@@ -512,10 +559,10 @@ class RuleMeaningTest {
                 "(SELECT count(*) FROM blocked b WHERE b.code = invoices.region) <> 0",
                 "(SELECT count(*) FROM areas a WHERE a.area = invoices.region) = 0",
                 "region = (SELECT code FROM blocked LIMIT 1)",
-                "region = (SELECT max(code) FROM blocked)",
                 "region <= (SELECT max(code) FROM blocked)",
-                "region = (SELECT code FROM blocked ORDER BY code LIMIT 1)",
-                "region IN (SELECT max(code) FROM blocked GROUP BY length(code))",
+                "region = (SELECT code FROM blocked ORDER BY length(code) LIMIT 1)",
+                "region IN (SELECT code FROM blocked WHERE code = (SELECT max(b.code) FROM blocked b))",
+                "region IN (SELECT a.area FROM areas a WHERE a.area = (SELECT max(b.code) FROM blocked b))",
                 "region LIKE (SELECT code || '%' FROM blocked)",
                 "(SELECT b.code FROM blocked b WHERE b.code = invoices.region) IS NOT NULL",
                 "contains((SELECT array_agg(code) FROM blocked), region)",
@@ -572,6 +619,22 @@ class RuleMeaningTest {
                 .isEmpty();
         assertThat(readRows("{\"table\": \"awards\", \"access\": \"read\"}, " + denial, "TABLE awards", ANN))
                 .hasSize(1);
+    }
+
+    @Test
+    void columnsOfATableThatItsOriginalNameDeniesAreNotListed() {
+        runner.execute("CREATE TABLE grants AS TABLE contracts", OWNER);
+        runner.execute("ALTER TABLE grants RENAME TO gifts", OWNER);
+        String denial = "{\"table\": \"grants\", \"access\": \"none\"}";
+
+        for (String sql : List.of("DESCRIBE gifts", "SHOW CREATE TABLE gifts", "DESCRIBE \"gifts$partitions\"")) {
+            assertThatThrownBy(() -> planStatement(denial, sql, ANN)).hasMessageContaining("Access Denied");
+        }
+        for (String table : List.of("information_schema.columns", "system.jdbc.columns")) {
+            String sql = "SELECT column_name FROM %s WHERE table_name = 'gifts'".formatted(table);
+            assertThat(readRows(denial, sql, ANN)).isEmpty();
+            assertThat(readRows(NO_RULE, sql, ANN)).hasSize(2);
+        }
     }
 
     @Test

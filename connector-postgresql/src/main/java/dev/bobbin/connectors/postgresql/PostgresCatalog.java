@@ -10,6 +10,7 @@ import dev.bobbin.spi.ReadLatency;
 import dev.bobbin.spi.ScanRequest;
 import dev.bobbin.spi.Table;
 import dev.bobbin.spi.TableDefinition;
+import dev.bobbin.spi.TableOrigin;
 import dev.bobbin.spi.combined.CombinedSource;
 import java.sql.SQLException;
 import java.util.List;
@@ -56,6 +57,11 @@ record PostgresCatalog(String name, PostgresDatabase database, PostgresTypes typ
     public Optional<TableDefinition> findTableDefinition(Session session, String schema, String table) {
         return queryMetadata(metadata -> metadata.findTable(schema, table))
                 .map(PostgresMetadata.Description::definition);
+    }
+
+    @Override
+    public Optional<TableOrigin> findTableOrigin(Session session, String schema, String table) {
+        return findTable(session, schema, table).map(found -> new TableOrigin(null, found.listAncestors()));
     }
 
     @Override

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -211,6 +212,18 @@ public final class Metadata {
         return !hasAccess(session.getIdentity(), Access.READ, base.catalog(), base.schema(), base.table());
     }
 
+    public boolean hasAccessRules() {
+        return !rules.equals(AccessRules.ALLOW_ALL);
+    }
+
+    /** See {@link Catalog#listRemovedColumns}. */
+    public Set<String> listRemovedColumns(TableName name) {
+        return findStoredSchema(name.catalog(), name.schema())
+                .map(source -> Redaction.callRedacting(
+                        !canReadDirectly(name), () -> source.listRemovedColumns(name.schema(), name.table())))
+                .orElse(Set.of());
+    }
+
     public RuleSession getRuleSession() {
         return rules.getRuleSession();
     }
@@ -346,7 +359,11 @@ public final class Metadata {
 
     /** Returns the definition of a table, or the columns and the comment of a view. */
     public Optional<TableDefinition> findDefinition(TableName name) {
-        return readDefinition(name, () -> findTableDefinition(name));
+        Optional<TableDefinition> definition = readDefinition(name, () -> findTableDefinition(name));
+        definition.flatMap(_ -> findBypass(name)).ifPresent(reason -> {
+            throw createBypassError(name, reason);
+        });
+        return definition;
     }
 
     private Optional<TableDefinition> readDefinition(TableName name, Supplier<Optional<TableDefinition>> tableReader) {
@@ -357,12 +374,15 @@ public final class Metadata {
         return restriction.isEmpty() ? definition : definition.map(restriction.get()::restrictDefinition);
     }
 
-    /** Returns a thread-safe {@link #findDefinition} for many tables of {@code schema}. */
+    /** Returns a thread-safe {@link #findDefinition} for many tables of {@code schema}, which omits a table that its origin denies. */
     Function<TableName, Optional<TableDefinition>> createDefinitionReader(SchemaName schema) {
         Function<String, Optional<TableDefinition>> tables = findStoredSchema(schema.catalog(), schema.schema())
                 .map(source -> source.createDefinitionReader(session, schema.schema()))
                 .orElse(null);
-        return tables == null ? this::findDefinition : name -> readDefinition(name, () -> tables.apply(name.table()));
+        return tables == null
+                ? this::findDefinition
+                : name -> readDefinition(name, () -> tables.apply(name.table()))
+                        .filter(_ -> findBypass(name).isEmpty());
     }
 
     public Optional<Table> findTable(String catalog, String schema, String name, @Nullable TableVersion version) {
@@ -404,9 +424,23 @@ public final class Metadata {
     void checkOrigin(TableName name, Table table) {
         if (mayBeLimited(name.catalog())) {
             findBypass(name, getOrigin(name, table)).ifPresent(reason -> {
-                throw createAccessError("read table %s, because %s".formatted(getBaseName(name), reason));
+                throw createBypassError(name, reason);
             });
         }
+    }
+
+    private BobbinException createBypassError(TableName name, String reason) {
+        return createAccessError("read table %s, because %s".formatted(getBaseName(name), reason));
+    }
+
+    /** Like {@link #findBypass(TableName, TableOrigin)}, for a table that is not opened. */
+    private Optional<String> findBypass(TableName name) {
+        return findStoredSchema(name.catalog(), name.schema())
+                .filter(_ -> mayBeLimited(name.catalog()))
+                .flatMap(source -> Redaction.callRedacting(
+                        !canReadDirectly(name),
+                        () -> source.findTableOrigin(session, name.schema(), getBaseTable(name))))
+                .flatMap(origin -> findBypass(name, origin));
     }
 
     /** Returns whether a rule may deny or restrict a table of {@code catalog} for the user or the grantor. */

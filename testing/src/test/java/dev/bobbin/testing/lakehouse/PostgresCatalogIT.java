@@ -112,6 +112,16 @@ class PostgresCatalogIT {
         return CatalogLoader.load(Configuration.of(createSettings(overrides)));
     }
 
+    private static Catalogs loadCatalogsWithLake() throws IOException {
+        Map<String, String> settings = new HashMap<>(createSettings(Map.of()));
+        settings.putAll(Map.of(
+                "catalog.lake.type",
+                "iceberg",
+                "catalog.lake.location",
+                Files.createTempDirectory(directory, "lake").toString()));
+        return CatalogLoader.load(Configuration.of(settings));
+    }
+
     private static Map<String, String> createSettings(Map<String, String> overrides) {
         Map<String, String> settings = new HashMap<>();
         Stream.of(
@@ -807,13 +817,7 @@ class PostgresCatalogIT {
     /** Returns the rows or the error of a view of a denied table. {@code source} is what follows its FROM, with a placeholder for a union. */
     private static String probeUnion(String source) throws IOException {
         var _ = probeContracts("true", "SELECT name FROM contracts");
-        Map<String, String> settings = new HashMap<>(createSettings(Map.of()));
-        settings.putAll(Map.of(
-                "catalog.lake.type",
-                "iceberg",
-                "catalog.lake.location",
-                Files.createTempDirectory(directory, "lake").toString()));
-        Catalogs catalogs = CatalogLoader.load(Configuration.of(settings));
+        Catalogs catalogs = loadCatalogsWithLake();
         String contracts = "SELECT name, valid_until FROM pg.public.contracts";
         try (LocalEngine owner = new LocalEngine(catalogs, "lake", "s")) {
             for (String sql : List.of(
@@ -868,6 +872,44 @@ class PostgresCatalogIT {
         assertThat(probeRules(rule, "TABLE pay_view")).isEqualTo(rows);
     }
 
+    @Test
+    void theColumnsOfADeniedPartitionAreNotListed() throws IOException {
+        executeInPostgres(
+                "CREATE TABLE fees (amount int) PARTITION BY LIST (amount); CREATE TABLE fees_1 PARTITION OF fees DEFAULT");
+        String rule = "{\"table\": \"fees\", \"access\": \"none\"}";
+        String listing = "SELECT column_name FROM information_schema.columns WHERE table_name LIKE 'fees%'";
+
+        assertThat(probeRules(rule, listing)).isEqualTo("[]");
+        assertThat(probeRules(rule, "DESCRIBE fees_1")).contains("Access Denied", "partition");
+        assertThat(probeRules(rule + ", {\"table\": \"fees_1\", \"access\": \"read\"}", listing))
+                .isEqualTo(executeQuery("VALUES 'amount'").toString());
+    }
+
+    @Test
+    void theStoredRowsOfAPartitionFollowTheRulesOfItsTable() throws IOException {
+        executeInPostgres("""
+                CREATE TABLE wages (n int) PARTITION BY LIST (n); CREATE TABLE wages_1 PARTITION OF wages DEFAULT;
+                INSERT INTO wages VALUES (1)""");
+        Catalogs catalogs = loadCatalogsWithLake();
+        try (LocalEngine owner = new LocalEngine(catalogs, "lake", "s")) {
+            for (String sql : List.of(
+                    "CREATE SCHEMA s",
+                    "CREATE MATERIALIZED VIEW stored AS TABLE pg.public.wages_1",
+                    "REFRESH MATERIALIZED VIEW stored")) {
+                assertThat(owner.execute(sql).errorMessage()).isNullOrEmpty();
+            }
+        }
+        executeInPostgres("UPDATE wages SET n = 2");
+        String rule = "{\"table\": \"%s\", \"access\": \"read\", \"filter\": \"n > 5\"}";
+
+        try (LocalQueryRunner runner = new LocalQueryRunner(catalogs)) {
+            assertThat(probeRules(runner, catalogs, rule.formatted("wages"), "TABLE lake.s.stored"))
+                    .contains("Access Denied", "partition");
+            assertThat(probeRules(runner, catalogs, rule.formatted("other"), "TABLE lake.s.stored"))
+                    .isEqualTo(executeQuery("VALUES 1").toString());
+        }
+    }
+
     /** Planning waits for the comments, which it reads before the ancestors: those of the columns, or without one that of the table. */
     @ParameterizedTest
     @ValueSource(strings = {"", "n int"})
@@ -903,14 +945,23 @@ class PostgresCatalogIT {
     }
 
     private static String probeRules(Catalogs catalogs, String rules, String sql) throws IOException {
+        return probeRules(bobbin, catalogs, rules, sql);
+    }
+
+    private static String probeRules(LocalQueryRunner runner, Catalogs catalogs, String rules, String sql)
+            throws IOException {
         Path file = Files.writeString(
                 directory.resolve("rules.json"), "{\"rules\": [%s, {\"access\": \"read\"}]}".formatted(rules));
         Planner planner = new Planner(
                 catalogs, AccessRules.watch(Configuration.of(Map.of("security.access-rules-file", file.toString()))));
         Session session = Session.of("guest", "pg", "public", 0);
         try {
-            PlannedStatement.Query query = (PlannedStatement.Query) planner.plan(sql, session);
-            return bobbin.execute(query, session).rows().toString();
+            PlannedStatement statement = planner.plan(sql, session);
+            return statement instanceof PlannedStatement.Rows known
+                    ? known.rows().toString()
+                    : runner.execute((PlannedStatement.Query) statement, session)
+                            .rows()
+                            .toString();
         } catch (BobbinException e) {
             return e.getMessage();
         }

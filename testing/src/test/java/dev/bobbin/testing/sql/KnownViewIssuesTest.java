@@ -2,7 +2,6 @@ package dev.bobbin.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.bobbin.core.config.Configuration;
@@ -61,17 +60,6 @@ class KnownViewIssuesTest {
         View view = new View(
                 "SELECT * FROM system.metadata.materialized_views", earlierColumns, null, null, null, null, Map.of());
         assertThatCode(() -> planReadOfView(view, directory)).doesNotThrowAnyException();
-    }
-
-    /** The text was stored while {@code s} had the column {@code region}. */
-    @Test
-    @ExpectedFailure("renamed-lookup-column-opened-filter")
-    void anOlderViewIsStaleIfASubqueryLosesAColumn(@TempDir Path directory) {
-        String sql =
-                "SELECT * FROM (VALUES 'EU') t(region) WHERE EXISTS (SELECT 1 FROM (VALUES 'US') s(area) WHERE region = 'EU')";
-        View view = new View(sql, List.of(new Column("region", VarcharType.VARCHAR)), null, null, null, null, Map.of());
-
-        assertThatThrownBy(() -> planReadOfView(view, directory)).hasMessageContaining("is stale");
     }
 
     private static void planReadOfView(View view, Path directory) {

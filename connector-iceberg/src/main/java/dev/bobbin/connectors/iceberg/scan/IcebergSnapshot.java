@@ -277,6 +277,10 @@ public final class IcebergSnapshot implements TableContents {
 
     @Override
     public Optional<OriginalName> findOriginalName() {
+        return parseOriginalName(metadata);
+    }
+
+    public static Optional<OriginalName> parseOriginalName(TableMetadata metadata) {
         Matcher directories = DEFAULT_LOCATION.matcher(metadata.location());
         return directories.find()
                 ? Optional.of(new OriginalName(directories.group(1), directories.group(2)))

@@ -94,7 +94,9 @@ public final class NameAnalyzer {
             return null;
         }
         if (scope.names().isOuterField(field) && (parts.size() == 1 || skipsNearerRelation(parts, field, scope))) {
-            checkOuterColumn(parts.getLast(), node, scope.context().getNames().inputs());
+            DefinitionInputs inputs = scope.context().getNames().inputs();
+            checkOuterColumn(parts.getLast(), node, inputs);
+            inputs.getOuterNames().addUse(parts.getLast(), node, field.symbol(), scope.names());
         }
         return field.symbol();
     }
@@ -110,7 +112,6 @@ public final class NameAnalyzer {
 
     /** An unqualified name resolves to an enclosing query whenever the nearest one lacks it, which can make a condition always true. */
     private static void checkOuterColumn(String name, Node node, DefinitionInputs inputs) {
-        inputs.addOuterName(name, node);
         if (inputs.isDeniedColumn(name)) {
             throw createError(
                     StandardErrorCode.PERMISSION_DENIED,

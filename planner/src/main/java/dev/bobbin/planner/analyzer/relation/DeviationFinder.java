@@ -4,7 +4,6 @@ import dev.bobbin.core.type.SimpleType;
 import dev.bobbin.functions.expression.CallProperties;
 import dev.bobbin.plan.expression.Expression;
 import dev.bobbin.plan.expression.Expression.Call;
-import dev.bobbin.plan.expression.Expressions;
 import dev.bobbin.plan.expression.Operators;
 import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzed.AnalyzedNode.SetOperator;
@@ -89,7 +88,7 @@ final class DeviationFinder {
                     Operators.GREATER_THAN_OR_EQUAL -> {
                 Expression operand = arguments.getFirst();
                 if (operand.equals(arguments.get(1))
-                        && !Expressions.getReferencedColumns(operand).isEmpty()
+                        && inputs.getOuterNames().isReadBy(operand)
                         && CallProperties.isDeterministic(operand)) {
                     inputs.addDeviation(
                             "compares a column with itself, as after a column of a sub-query's table is renamed");

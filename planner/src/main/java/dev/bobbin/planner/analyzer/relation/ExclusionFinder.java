@@ -46,6 +46,8 @@ final class ExclusionFinder {
         NARROWED,
         /** It is the value of the first row in some order, which can be another one. */
         CHOSEN,
+        /** It is a chosen value that is the first key of that order. */
+        SORT_KEY,
         MAXIMUM,
         MINIMUM,
         /** It is a count or a sum, which is lower. */
@@ -60,7 +62,11 @@ final class ExclusionFinder {
         }
 
         boolean isChosen() {
-            return this == CHOSEN || this == MAXIMUM || this == MINIMUM;
+            return this == CHOSEN || isExtreme();
+        }
+
+        boolean isExtreme() {
+            return this == SORT_KEY || this == MAXIMUM || this == MINIMUM;
         }
 
         boolean isSafeCondition() {
@@ -68,6 +74,9 @@ final class ExclusionFinder {
         }
 
         Effect combine(Effect other) {
+            if ((this == CHOSEN && other == SORT_KEY) || (this == SORT_KEY && other == CHOSEN)) {
+                return SORT_KEY;
+            }
             return this == other || other == NONE
                     ? this
                     : this == NONE || this == LOST ? other : other == LOST ? this : UNKNOWN;
@@ -103,6 +112,7 @@ final class ExclusionFinder {
     static void checkRule(
             Expression rule, boolean isFilter, AnalyzedNode source, DefinitionInputs inputs, Subqueries subqueries) {
         ExclusionFinder finder = new ExclusionFinder(source, rule, inputs, subqueries);
+        finder.lineage.addHiddenColumns(source.outputs());
         finder.visitNode(source);
         // The user may read the source, whatever its own conditions are.
         finder.hasExclusion = false;
@@ -225,7 +235,10 @@ final class ExclusionFinder {
             }
             case AnalyzedNode.Sort sort -> {
                 boolean lacksRows = visitNode(sort.input());
-                addEffect(sort.outputs(), lacksRows && choosesRowsForOthers(sort) ? Effect.CHOSEN : Effect.NONE);
+                if (lacksRows && choosesRowsForOthers(sort)) {
+                    addEffect(sort.outputs(), Effect.CHOSEN);
+                    addEffect(List.of(sort.keys().getFirst().symbol()), Effect.SORT_KEY);
+                }
                 yield lacksRows;
             }
             case AnalyzedNode.SecureView view -> visitNode(view.input());
@@ -408,12 +421,16 @@ final class ExclusionFinder {
                 : Effect.UNKNOWN;
     }
 
-    /** A chosen value that is matched with a column selects rows by a value that the user may read. With a constant, it tests the other rows. */
+    /**
+     * A chosen value that is matched with a column selects rows by a value that the user may read. With a constant, it tests the other rows. An
+     * extreme that is matched with a hidden column would show other rows, such as those of an earlier day.
+     */
     private boolean isLookup(Effect effect, Expression other) {
         return effect.isChosen()
                 && other.type() != SimpleType.BOOLEAN
                 && findEffect(other).isMember()
                 && !lineage.readsOnlyLiteralRows(other)
+                && !(effect.isExtreme() && lineage.readsHiddenColumn(other))
                 && !subqueries.getReferencedSymbols(other).isEmpty();
     }
 

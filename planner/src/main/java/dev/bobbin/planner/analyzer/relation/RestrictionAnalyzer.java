@@ -68,9 +68,11 @@ final class RestrictionAnalyzer {
 
     /** Returns the part of {@code source} that the user may read. */
     static Relation restrictRelation(TableName name, Relation source, AnalysisContext context) {
-        return context.getResolver()
-                .metadata()
-                .findRestriction(name)
+        Metadata metadata = context.getResolver().metadata();
+        if (metadata.isDeniedToUser(name)) {
+            context.getNames().inputs().addDeniedRows(source.node());
+        }
+        return metadata.findRestriction(name)
                 .map(new RestrictionAnalyzer(name, source, context)::applyRestriction)
                 .orElse(source);
     }
@@ -82,7 +84,7 @@ final class RestrictionAnalyzer {
     static void recordRead(TableName name, boolean isTable, AnalysisContext context) {
         Metadata metadata = context.getResolver().metadata();
         DefinitionInputs inputs = context.getNames().inputs();
-        inputs.addRelation(metadata.isDeniedToUser(name));
+        inputs.addRelation(name, metadata.isDeniedToUser(name));
         if (Metadata.isBuiltIn(name)) {
             inputs.addBuiltInTable();
         }

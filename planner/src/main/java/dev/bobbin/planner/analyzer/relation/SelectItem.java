@@ -51,11 +51,11 @@ record SelectItem(Node node, @Nullable String name, Expression expression, Field
     private static SelectItem analyzeColumn(SingleColumn column, ExpressionScope scope, boolean isOnlyItem) {
         Node node = column.getExpression();
         DefinitionInputs inputs = scope.context().getNames().inputs();
-        int outerNameCount = inputs.getOuterNameCount();
+        int outerNameCount = inputs.getOuterNames().getUseCount();
         Expression expression = ExpressionAnalyzer.analyze(node, scope);
         QualifiedName reference = NameAnalyzer.findQualifiedName(node);
         Field field = reference == null ? null : scope.names().findField(reference.getParts(), node);
-        if (inputs.getOuterNameCount() > outerNameCount
+        if (inputs.getOuterNames().getUseCount() > outerNameCount
                 && (node instanceof Identifier || (isOnlyItem && readsOnlyOuterColumns(expression, scope)))) {
             inputs.addDeviation(
                     "has a sub-query that selects an unqualified column of an enclosing query, as after a column is renamed");

@@ -45,6 +45,7 @@ final class ValueLineage {
     private final Map<Integer, Integer> referenceIds = new HashMap<>();
 
     private final BitSet restrictedColumns = new BitSet();
+    private final BitSet hiddenColumns = new BitSet();
     private final BitSet scannedColumns = new BitSet();
     private final BitSet literalColumns = new BitSet();
     private final BitSet matchIndicators = new BitSet();
@@ -59,6 +60,18 @@ final class ValueLineage {
     /** Adds symbols whose values show whether a filtered table has a row, although they may read none of its columns. */
     void addMatchIndicators(List<ColumnReference> symbols) {
         symbols.forEach(symbol -> matchIndicators.set(symbol.index()));
+    }
+
+    /** Adds the columns of rows that the user gets only through the rule or the view. */
+    void addHiddenColumns(List<ColumnReference> symbols) {
+        symbols.forEach(symbol -> hiddenColumns.set(symbol.index()));
+    }
+
+    /** Returns whether {@code value} is computed from a hidden column that does not merely pass on those of restricted tables. */
+    boolean readsHiddenColumn(Expression value) {
+        BitSet symbols = findDependencies(List.of(value));
+        return symbols.intersects(hiddenColumns)
+                && (symbols.intersects(scannedColumns) || !symbols.intersects(restrictedColumns));
     }
 
     /** Returns false if {@code value} is computed only from the values of unrestricted columns, in the rows that the user gets. */
@@ -135,6 +148,9 @@ final class ValueLineage {
     private void addDefinitions(AnalyzedNode node) {
         (inputs.isFilteredRelation(node) ? node.outputs() : inputs.listMaskedColumns(node))
                 .forEach(column -> restrictedColumns.set(column.index()));
+        if (inputs.isDeniedRelation(node)) {
+            addHiddenColumns(node.outputs());
+        }
         switch (node) {
             case AnalyzedNode.Scan scan -> scan.outputs().forEach(column -> scannedColumns.set(column.index()));
             case AnalyzedNode.Values values -> values.outputs().forEach(column -> literalColumns.set(column.index()));

@@ -25,15 +25,18 @@ import dev.bobbin.planner.analyzed.AnalyzedNode;
 import dev.bobbin.planner.analyzer.expression.PlanBuilder;
 import dev.bobbin.planner.analyzer.expression.StoredValues;
 import dev.bobbin.planner.analyzer.scope.AnalysisContext;
+import dev.bobbin.planner.analyzer.scope.DefinitionInputs;
 import dev.bobbin.planner.analyzer.scope.NameContext;
 import dev.bobbin.planner.analyzer.scope.Relation;
 import dev.bobbin.planner.logical.Columns;
 import dev.bobbin.planner.logical.ExpressionProperties;
+import dev.bobbin.planner.metadata.Metadata;
 import dev.bobbin.planner.metadata.TableName;
 import dev.bobbin.planner.syntax.StatementParser;
 import dev.bobbin.spi.View;
 import io.trino.sql.tree.Node;
 import io.trino.sql.tree.Query;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -53,7 +56,7 @@ public final class ViewAnalyzer {
         NameContext names = context.getNames();
         NameContext inner = names.enterView(name, names.session(), null);
         Relation relation = context.analyzeWithNames(inner, () -> QueryAnalyzer.analyzeQuery(query, context));
-        return new Definition(relation, inner.inputs().listOuterNames());
+        return new Definition(relation, inner.inputs().getOuterNames().listNames());
     }
 
     /** Returns the {@link #findResultType type} of each column by name, or none if they are the stored ones or the user cannot run the view. */
@@ -90,6 +93,9 @@ public final class ViewAnalyzer {
         boolean readsHiddenTables = context.getPrivilegedReadCount() > privilegedReadCount;
         boolean needsRuleSession = inner.inputs().readsDeniedRelation()
                 && DeviationFinder.checkView(relation.node(), inner.inputs(), context);
+        if (view.outerNames() == null) {
+            checkUnrecordedNames(name, inner.inputs(), context);
+        }
         Optional<String> deviation =
                 inner.inputs().findDeviation().filter(_ -> inner.inputs().readsDeniedRelation());
 
@@ -100,7 +106,7 @@ public final class ViewAnalyzer {
         if (outerNames != null
                 && !Multisets.containsOccurrences(
                         HashMultiset.create(outerNames),
-                        HashMultiset.create(inner.inputs().listOuterNames()))) {
+                        HashMultiset.create(inner.inputs().getOuterNames().listNames()))) {
             throw createError(
                     VIEW_IS_STALE,
                     node,
@@ -149,6 +155,29 @@ public final class ViewAnalyzer {
                         .toList(),
                 context);
         return readsHiddenTables ? RestrictionAnalyzer.createSecureView(rows, needsRuleSession, context) : rows;
+    }
+
+    /**
+     * Adds a deviation if a sub-query's table may have lost one of the outer names of a view that has no record of them. A refresh is refused
+     * under any rules, since it does not know its readers.
+     */
+    private static void checkUnrecordedNames(TableName name, DefinitionInputs inputs, AnalysisContext context) {
+        List<String> names = inputs.getOuterNames().listNames();
+        Metadata metadata = context.getResolver().metadata();
+        if (names.isEmpty() || !metadata.hasAccessRules()) {
+            return;
+        }
+        if (!inputs.getOuterNames().hasOnlyCorrelations()
+                || inputs.listRelations().stream()
+                        .anyMatch(table -> !Collections.disjoint(names, metadata.listRemovedColumns(table)))) {
+            String deviation =
+                    "has a sub-query with an unqualified column of an enclosing query, as after a column is renamed, in %s that an earlier release or another engine has stored. Replace that view, or qualify the name"
+                            .formatted(metadata.isDeniedToUser(name) ? "a view" : "the view " + name);
+            inputs.addDeviation(deviation);
+            context.recordSource(_ -> {
+                throw RestrictionAnalyzer.createDeviationError("The query of the materialized view", deviation);
+            });
+        }
     }
 
     private static boolean hasColumn(View view, Column column) {
